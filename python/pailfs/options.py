@@ -14,7 +14,7 @@ from .sql import SettingValue
 # The options of ATTACH that keywords, or the package itself, set.
 _RESERVED_ATTACH_OPTIONS = frozenset(
     "at cache_directory database environment idle_timeout if_active lease main_database "  # noqa: SIM905
-    "max_staleness mount_options sharing_key snapshot takeover type url writer".split()
+    "max_staleness mount_options profile sharing_key snapshot takeover type url writer".split()
 )
 _SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")
 
@@ -33,6 +33,7 @@ class Options:
         config: Mapping[str, SettingValue] | None,
         mount_options: Sequence[str],
         attach_options: Mapping[str, SettingValue] | None,
+        profile: str | None = None,
     ) -> None:
         check_duckdb_version()
         if not isinstance(url, str):
@@ -58,6 +59,8 @@ class Options:
             self.cache_directory = Path(cache_directory).expanduser().resolve()
             _create_cache_directory(self.cache_directory)
             self.attach_options["cache_directory"] = str(self.cache_directory)
+        if profile is not None:
+            self.attach_options["profile"] = profile
         if database is not None:
             self.attach_options["database"] = os.fspath(database)
 

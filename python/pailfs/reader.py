@@ -108,6 +108,7 @@ class Reader:
 def open_reader(
     url: str,
     *,
+    profile: str | None = None,
     database: str | os.PathLike[str] | None = None,
     cache_directory: str | os.PathLike[str] | None = None,
     config: Mapping[str, SettingValue] | None = None,
@@ -124,6 +125,7 @@ def open_reader(
 
     Args:
         url: The volume, as `s3://bucket/prefix`.
+        profile: An AWS profile, whose endpoint, region and keys replace the `AWS_*` variables.
         database: The file name. Defaults to the volume's only database.
         cache_directory: The block cache, logs and spill files. Defaults to `~/.cache/pailfs`.
         config: DuckDB settings.
@@ -140,7 +142,9 @@ def open_reader(
     limit = math.inf if max_staleness is None else _check_staleness(max_staleness)
     if not idle_timeout > 0:
         raise ValueError(f"idle_timeout must be a positive number of seconds, not {idle_timeout}")
-    options = Options(url, database, cache_directory, config, mount_options, attach_options)
+    options = Options(
+        url, database, cache_directory, config, mount_options, attach_options, profile
+    )
     options.attach_options |= {"idle_timeout": float(idle_timeout), "lease": lease}
     for name, value in [("snapshot", snapshot), ("at", format_time(at))]:
         if value is not None:

@@ -154,6 +154,7 @@ def open_writer(
     url: str,
     *,
     if_active: Literal["fence", "wait", "error"] = "fence",
+    profile: str | None = None,
     database: str | os.PathLike[str] | None = None,
     cache_directory: str | os.PathLike[str] | None = None,
     config: Mapping[str, SettingValue] | None = None,
@@ -166,12 +167,15 @@ def open_writer(
         url: The volume, as `s3://bucket/prefix`.
         if_active: What to do if the volume has a live writer: fence it, wait until it closes or
             dies, or raise `WriterActiveError`.
+        profile: An AWS profile, whose endpoint, region and keys replace the `AWS_*` variables.
         database: The file name. Defaults to the only database, or `pailfs.duckdb` if there is none.
         cache_directory: The block cache, logs and spill files. Defaults to `~/.cache/pailfs`.
         config: DuckDB settings.
         mount_options: Further arguments of the daemon, such as `["--cache-size=20GiB"]`.
         attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
     """
-    options = Options(url, database, cache_directory, config, mount_options, attach_options)
+    options = Options(
+        url, database, cache_directory, config, mount_options, attach_options, profile
+    )
     options.attach_options |= {"writer": True, "takeover": True, "if_active": str(if_active)}
     return Writer(options)

@@ -7,7 +7,9 @@ from contextlib import ExitStack, suppress
 import pytest
 
 import pailfs
+from e2e.replication import Regions
 from e2e.support import PythonProcess, find_mount_processes, wait_until
+from testkit.follower import format_profile
 from testkit.mount import Mount
 from testkit.store import Store
 
@@ -79,3 +81,14 @@ def writer(open_writer):
     writer = open_writer()
     writer.execute("CREATE TABLE items (id BIGINT PRIMARY KEY); INSERT INTO items VALUES (0)")
     return writer
+
+
+@pytest.fixture
+def regions(store, monkeypatch, tmp_path):
+    with Store(bucket="west-bucket", latency_ms=(2, 10)) as west, ExitStack() as cleanup:
+        profiles = format_profile("east", store, "reader") + format_profile("west", west, "reader")
+        (tmp_path / "config").write_text(profiles)
+        monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+        yield Regions(store, west, cleanup, tmp_path)
+        for region_store in (store, west):
+            region_store.release_all_rules()

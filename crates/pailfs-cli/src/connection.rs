@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use pailfs_client::protocol::PROFILE_VARIABLE;
 use pailfs_engine::format::Format;
 use pailfs_engine::{DiskCache, Error, Options, Volume};
 use pailfs_store::{RetryPolicy, Store, StoreConnection, SystemPlatform, VolumeUrl};
@@ -38,12 +39,13 @@ pub async fn connect_backend(url: &VolumeUrl) -> Result<StoreConnection> {
     connect_with_profile(url, None).await
 }
 
-/// An AWS `profile` replaces the configuration in the environment.
+/// An AWS `profile`, or else `PAILFS_PROFILE`, replaces the configuration in the environment.
 async fn connect_with_profile(url: &VolumeUrl, profile: Option<&str>) -> Result<StoreConnection> {
     // Each request in flight has its own connection, which exceeds the usual limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(StoreConnection::open(url, profile).await?)
+    let variable = std::env::var(PROFILE_VARIABLE).ok().filter(|name| !name.is_empty());
+    Ok(StoreConnection::open(url, profile.or(variable.as_deref())).await?)
 }
 
 pub fn create_store(connection: StoreConnection) -> Store {

@@ -74,8 +74,10 @@ enum Command {
     Import(import::Arguments),
     /// Copy the files of a volume into a local directory, or its database into one file
     Export(export::Arguments),
-    /// Copy one version of a volume into another volume; a repeat uploads only the changes
+    /// Copy one version of a volume into another volume; a repeat uploads only the changes, and --follow replicates
     Copy(copy::Arguments),
+    /// End the replication into a target of `copy --follow`, so that it accepts a writer
+    Promote(commands::promote::Arguments),
     /// Read every live object of a volume, and name the damaged ones
     Verify(verify::Arguments),
     /// Delete the objects that no one can read any more, without fencing the writer
@@ -122,6 +124,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Import(arguments) => import::run_import(arguments).await,
         Command::Export(arguments) => export::run_export(arguments).await,
         Command::Copy(arguments) => copy::run_copy(arguments).await,
+        Command::Promote(arguments) => commands::promote::run_promote(arguments).await,
         Command::Verify(arguments) => verify::run_verify(arguments).await,
         Command::Restore(arguments) => restore::run_restore(arguments).await,
         Command::Repair(arguments) => repair::run_repair(arguments).await,

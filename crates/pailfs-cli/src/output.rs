@@ -34,7 +34,7 @@ pub fn summarize_files(snapshot: &Snapshot) -> Result<String> {
     let files = Namespace::decode(manifest)?.files;
     let size = ByteSize(files.values().map(|record| record.size).sum());
     let noun = if files.len() == 1 { "file" } else { "files" };
-    Ok(format!("{} {noun} ({size}) at version {}", files.len(), manifest.sync_version))
+    Ok(format!("{} {noun} ({size}) at version {}", files.len(), manifest.get_visible_version()))
 }
 
 /// Describes the changes in `report`, as the end of the summary of a copy or an import.

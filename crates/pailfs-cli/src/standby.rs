@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use pailfs_client::{ErrorKind, IfActive};
+use pailfs_engine::format::Manifest;
 use pailfs_engine::{Error, Volume};
 use pailfs_fuse::PendingMount;
 use pailfs_vfs::{Role, SnapshotSet, wait_as_standby};
@@ -46,7 +47,7 @@ pub async fn open_as_standby(
         }
         let version = match may_wait {
             true => wait_as_standby(volume, snapshots.as_deref()).await?,
-            false => volume.find_inactive_version(|_| Ok(())).await?,
+            false => volume.find_inactive_version(Manifest::refuse_replica).await?,
         };
         let pending_mount = attach_mount()?;
         let open = || open_writer(volume, arguments, Some(version), |_| Ok(()));

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 14;
+pub const PROTOCOL_VERSION: u32 = 15;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -25,6 +25,8 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// The environment variable that has the token for [`crate::DaemonCommand::socket`].
 pub const TOKEN_VARIABLE: &str = "PAILFS_SOCKET_TOKEN";
+/// Names the AWS profile whose endpoint, region and credentials replace the `AWS_*` variables.
+pub const PROFILE_VARIABLE: &str = "PAILFS_PROFILE";
 
 /// The argument of `pailfs serve` for a daemon that replaces one that has exited.
 pub const RESTART_ARGUMENT: &str = "--restart";
@@ -376,6 +378,9 @@ pub struct Freshness {
     pub is_reachable: bool,
     /// How long ago the newest of the failed polls was sent.
     pub failed_poll_age: Option<Duration>,
+    /// Set while a replica's follower counts as an unreachable store: the time since the newest poll
+    /// that has shown this was sent. The replica's own versions stay readable.
+    pub follower_outage_age: Option<Duration>,
     /// Each retained version includes every sync that completed more than this long ago.
     pub staleness: Vec<(u64, Duration)>,
     /// How long the daemon may still hand out snapshots without renewing its lease.

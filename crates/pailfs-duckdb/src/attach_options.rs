@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use pailfs_client::protocol::PROFILE_VARIABLE;
 use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, IfActive, Result};
 use pailfs_duration::parse_duration;
 use pailfs_url::VolumeUrl;
@@ -91,7 +92,7 @@ fn parse_query(query: &str) -> Result<Vec<(String, String)>> {
     query.split('&').filter(|parameter| !parameter.is_empty()).map(parse_parameter).collect()
 }
 
-/// Fails if an option that selects the role, the fence or the database has two different values.
+/// Fails if an option that selects the role, the fence, the store or the database has two different values.
 fn check_repeated_options(options: &[(String, String)]) -> Result<()> {
     let mut first_values = BTreeMap::new();
     for (name, value) in options {
@@ -100,7 +101,7 @@ fn check_repeated_options(options: &[(String, String)]) -> Result<()> {
                 parse_boolean(name, value)?.to_string()
             }
             "if_active" => value.trim().to_lowercase(),
-            "database" => value.clone(),
+            "database" | "profile" => value.clone(),
             _ => continue,
         };
         let first_value = first_values.entry(name).or_insert_with(|| value.clone());
@@ -125,7 +126,7 @@ pub fn find_default_cache_directory(environment: &BTreeMap<OsString, OsString>) 
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 18] = [
+    pub const NAMES: [&str; 19] = [
         "writer",
         "takeover",
         "if_active",
@@ -133,6 +134,7 @@ impl AttachOptions {
         "snapshot",
         "lease",
         "at",
+        "profile",
         "cache_directory",
         "max_staleness",
         "idle_timeout",
@@ -177,7 +179,7 @@ impl AttachOptions {
             is_takeover: false,
             if_active: IfActive::default(),
         };
-        let mut cache_directory = None;
+        let (mut cache_directory, mut profile) = (None, None);
         let parameters = parse_query(query)?;
         // It can select the program to run, and paths come from forms and configuration files.
         if parameters.iter().any(|(name, _)| name == "environment") {
@@ -188,6 +190,10 @@ impl AttachOptions {
         for (name, value) in options {
             match name.as_str() {
                 "cache_directory" => cache_directory = Some(PathBuf::from(value)),
+                "profile" if value.trim().is_empty() => {
+                    reject_option("profile must be the name of an AWS profile, not empty".into())?
+                }
+                "profile" => profile = Some(value),
                 _ => parsed.set_option(&name, value)?,
             }
         }
@@ -201,6 +207,10 @@ impl AttachOptions {
             reject_option("lease=false is an option of readers, not of writer=true".into())?;
         }
         parsed.complete_command(cache_directory)?;
+        parsed
+            .command
+            .environment
+            .extend(profile.map(|name| (PROFILE_VARIABLE.into(), name.trim().into())));
         Ok(parsed)
     }
 

@@ -33,8 +33,10 @@ pub struct Secret {
 impl Secret {
     /// Makes `command` use this secret, or fails with its name.
     pub fn apply_to(&self, command: &mut DaemonCommand) -> Result<()> {
-        // A mount's recovery uses the mount's connection to the store.
-        if command.socket.is_some() {
+        let profile =
+            command.environment.get(OsStr::new(pailfs_client::protocol::PROFILE_VARIABLE));
+        // A mount's recovery uses the mount's connection to the store, and a profile has its own keys.
+        if command.socket.is_some() || profile.is_some_and(|name| !name.is_empty()) {
             return Ok(());
         }
         self.set_variables(&mut command.environment).map_err(|cause| {

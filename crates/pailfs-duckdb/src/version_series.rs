@@ -10,6 +10,8 @@ use std::collections::BTreeSet;
 pub const SERIES_LENGTH: u64 = 1_000_000_000_000;
 /// The versions of these series are below 2^53, so a JSON number holds them exactly.
 const SERIES_COUNT: u64 = 9000;
+/// Exceeds the number of other series that a volume records.
+const MIN_CHOICE_COUNT: u64 = 32;
 
 /// Whether both versions belong to one series.
 pub fn is_same_series(first: u64, second: u64) -> bool {
@@ -43,6 +45,23 @@ pub fn choose_branch_start(used_versions: &[u64], min_version: u64, random: u64)
         series += 1;
     }
     series * SERIES_LENGTH
+}
+
+/// Returns the start of a series above that of `version`, which contains none of `used_versions`.
+/// It draws from an eighth of the remaining series, so about 80 such steps stay below 2^53.
+pub fn choose_later_series_start(
+    version: u64,
+    used_versions: &[u64],
+    mut generate_random: impl FnMut() -> u64,
+) -> u64 {
+    let first_series = version / SERIES_LENGTH + 1;
+    let choice_count = (SERIES_COUNT.saturating_sub(first_series) / 8).max(MIN_CHOICE_COUNT);
+    loop {
+        let start = (first_series + generate_random() % choice_count) * SERIES_LENGTH;
+        if !used_versions.iter().any(|&version| is_same_series(version, start)) {
+            return start;
+        }
+    }
 }
 
 #[cfg(test)]

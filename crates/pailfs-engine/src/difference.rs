@@ -7,7 +7,7 @@ use pailfs_store::Priority;
 
 use crate::bulk::ChunkEntry;
 use crate::format::{ChunkRef, Layer, encode_value};
-use crate::index::Scan;
+use crate::index::{Scan, find_appended_layers};
 use crate::{ChunkKey, FileId, Result, Snapshot};
 
 /// A lookup costs as much as a scan of about this many entries.
@@ -29,6 +29,11 @@ impl IndexDifference {
     /// shared layers.
     pub fn new(left: (&Snapshot, FileId), right: (&Snapshot, FileId)) -> Self {
         let [left_manifest, right_manifest] = [left.0, right.0].map(Snapshot::get_manifest);
+        if left.1 == right.1
+            && let Some(layers) = find_appended_layers(left_manifest, right_manifest)
+        {
+            return Self::from_unshared_layers(layers, left.1);
+        }
         let (left_layers, right_layers) =
             (&left_manifest.chunks.layers, &right_manifest.chunks.layers);
         let pairs = left_layers.iter().zip(right_layers);
@@ -48,10 +53,17 @@ impl IndexDifference {
         {
             return Self { unshared_layers: Vec::new(), first_scanned_index: Some(0) };
         }
-        let first_key = ChunkKey { file_id: left.1, index: 0 };
+        Self::from_unshared_layers(unshared_layers, left.1)
+    }
+
+    fn from_unshared_layers(
+        unshared_layers: Vec<Arc<Layer<ChunkKey, ChunkRef>>>,
+        file_id: FileId,
+    ) -> Self {
+        let first_key = ChunkKey { file_id, index: 0 };
         let deleted_ranges = unshared_layers.iter().flat_map(|layer| &layer.deleted_ranges);
         let first_deleted_key = deleted_ranges
-            .filter(|range| *range.end() >= first_key && range.start().file_id <= left.1)
+            .filter(|range| *range.end() >= first_key && range.start().file_id <= file_id)
             .map(|range| first_key.max(*range.start()))
             .min();
         Self { unshared_layers, first_scanned_index: first_deleted_key.map(|key| key.index) }

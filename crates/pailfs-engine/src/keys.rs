@@ -13,6 +13,8 @@ pub(crate) const OWNER_KEY: &str = "owner";
 pub(crate) const LINEAGE_KEY: &str = "lineage";
 /// The record that the file layer keeps in the target of a copy.
 pub const COPY_RECORD_KEY: &str = "copy";
+/// The [`FollowerRecord`](crate::format::FollowerRecord) of a replica.
+pub const FOLLOWER_RECORD_KEY: &str = "follower";
 pub(crate) const LOG_PREFIX: &str = "logs/";
 pub(crate) const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
@@ -77,6 +79,7 @@ pub(crate) fn parse_dormancy_key(key: &str) -> Option<Epoch> {
 pub(crate) fn is_fixed_key(key: &str) -> bool {
     [
         COPY_RECORD_KEY,
+        FOLLOWER_RECORD_KEY,
         MANIFEST_KEY,
         OWNER_KEY,
         LINEAGE_KEY,

@@ -64,7 +64,7 @@ pub use error::{Error, Result};
 pub use fetch::ReadClass;
 pub use history::RestorePoint;
 pub use ids::{ChunkKey, Epoch, FileId, Version};
-pub use keys::COPY_RECORD_KEY;
+pub use keys::{COPY_RECORD_KEY, FOLLOWER_RECORD_KEY};
 pub use lease::LeaseInfo;
 pub use lease_summary::LeaseSummary;
 pub use misses::detect_miss;
@@ -88,5 +88,6 @@ pub use version_selector::{TimeSelector, VersionSelector, format_time};
 pub use volume::Volume;
 pub use volume_objects::{VolumeObjects, list_volumes};
 pub use writer::{
-    Batch, ChunkSlot, ResetSource, SortedBatch, StagedChunk, Writer, check_inactive_version,
+    Batch, ChunkSlot, ReplicaTakeover, ResetSource, SortedBatch, StagedChunk, Writer,
+    check_inactive_version,
 };

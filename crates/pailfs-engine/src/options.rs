@@ -5,8 +5,8 @@ use std::time::Duration;
 use pailfs_store::VolumeUrl;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Version;
 use crate::format::{Format, HashSeed, Settings};
+use crate::{ReplicaTakeover, Version};
 
 /// Engine settings. No value can lose data; the sizes are settable so that tests can reach every
 /// code path with little data.
@@ -51,6 +51,8 @@ pub struct Options {
     pub version_offset: u64,
     /// From this version on, `version_offset` does not apply.
     pub version_offset_limit: Version,
+    /// Set for the follower of a replica, and for its promotion.
+    pub replica_takeover: Option<ReplicaTakeover>,
 }
 
 impl Default for Options {
@@ -75,6 +77,7 @@ impl Default for Options {
             compute_partition: |url| xxh3_64(url.prefix.as_bytes()),
             version_offset: 0,
             version_offset_limit: Version(0),
+            replica_takeover: None,
         }
     }
 }

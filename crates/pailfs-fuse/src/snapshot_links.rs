@@ -57,7 +57,10 @@ impl SnapshotLinks {
         let shown_version = self.shown_versions.lock().last().copied();
         let min_version = shown_version.max(*self.reported_version.lock()).unwrap_or_default();
         let version = if is_refresh {
-            snapshots.wait_for_link_target(Duration::ZERO, min_version).await?.version
+            snapshots
+                .wait_for_link_target(Duration::ZERO, Duration::ZERO, min_version)
+                .await?
+                .version
         } else if let Some(version) = self.find_reusable_version(snapshots) {
             version
         } else {

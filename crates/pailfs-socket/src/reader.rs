@@ -37,13 +37,15 @@ async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Resul
 
 fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Duration) -> Freshness {
     let failed_poll_time = snapshots.get_reader().get_failed_poll_time();
+    let follower_outage = snapshots.find_follower_outage();
     let now = server.config.volume.get_time();
     let (freshness, latest) = (snapshots.get_freshness(), snapshots.get_latest_snapshot());
     let staleness = freshness.staleness_seconds.iter();
     Freshness {
         volume_id: latest.get_manifest().volume_id.0,
         version: freshness.version.0,
-        is_reachable: freshness.reachable,
+        is_reachable: snapshots.get_reader().is_store_reachable(),
+        follower_outage_age: follower_outage.map(|outage| now - outage.polled_at),
         failed_poll_age: failed_poll_time.map(|time| now - time),
         staleness: staleness
             .map(|(version, &seconds)| (version.0, Duration::from_secs_f64(seconds)))
@@ -171,17 +173,12 @@ fn insert_snapshot(
     server.config.volume.record_use();
     let snapshot = directory.get_snapshot().map_err(convert_error)?;
     let manifest = snapshot.get_manifest();
-    // A writer that has opened and not synced yet is not the author of these files.
-    let author =
-        manifest.previous_writers.iter().find(|writer| writer.last_version >= directory.version);
-    let are_all_writers_recorded = manifest.epoch.0 <= manifest.previous_writers.len() as u64 + 1;
-    let is_writer_exact = are_all_writers_recorded
-        || manifest.previous_writers.iter().any(|writer| writer.last_version < directory.version);
+    let (writer_id, is_writer_exact) = manifest.find_author();
     let handle = session.insert_handle(Handle::Snapshot(directory.clone()));
     Ok(SnapshotInfo {
         volume_id: manifest.volume_id.0,
         version: directory.version.0,
-        writer_id: author.map_or(manifest.writer_id, |writer| writer.writer_id).0,
+        writer_id: writer_id.0,
         is_writer_exact,
         files: directory.namespace.files.iter().map(describe_file).collect(),
         source: refresh_source(server, session, handle, 0)?,

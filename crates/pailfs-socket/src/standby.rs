@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pailfs_client::Result;
+use pailfs_engine::format::Manifest;
 use pailfs_engine::retry_open;
 use pailfs_vfs::Error::Engine;
 use pailfs_vfs::{Role, SnapshotSet, wait_as_standby};
@@ -13,7 +14,11 @@ use crate::error::convert_error;
 pub(crate) async fn find_inactive_version(server: &Server, may_wait: bool) -> Result<u64> {
     let volume = &server.config.volume;
     if !may_wait {
-        return Ok(volume.find_inactive_version(|_| Ok(())).await.map_err(convert_error)?.0);
+        return Ok(volume
+            .find_inactive_version(Manifest::refuse_replica)
+            .await
+            .map_err(convert_error)?
+            .0);
     }
     let is_outage = |error: &pailfs_vfs::Error| matches!(error, Engine(cause) if cause.is_outage());
     let wait = retry_open(Duration::MAX, is_outage, || wait_for_inactive_version(server));

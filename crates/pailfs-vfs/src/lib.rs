@@ -21,7 +21,7 @@ pub use grid::Grid;
 pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
 pub use overlay::{BaseFile, Overlay, OverlayFile, create_memory_file, restore_private_directory};
 pub use prefetch::{ChunkList, Client, GroupKind, GroupPart, PrefetchHints, ScanId};
-pub use reader::{Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
+pub use reader::{FollowerOutage, Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
 pub use role::Role;
 pub use shared_cache::{PeerStatus, ShareStatus, SharedCache};
 pub use standby::wait_as_standby;

@@ -18,6 +18,8 @@
 //! | [`branch`] | A branch loses no object to a collector or a deletion | `flush`, `expiry` |
 //! | [`publication`] | Publishing a branch drops no commit of its parent | `commit` |
 //! | [`deletion`] | A deletion harms neither a new writer nor the next volume | Atomic conditional PUT |
+//! | [`replication`] | A follower harms no commit of its replica, or of the volume that succeeds it | `commit`, `lease` |
+//! | [`lag`] | The staleness of a replica includes its lag | Equal rates of two clocks |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
@@ -29,12 +31,14 @@ pub mod deletion;
 pub mod expiry;
 pub mod flush;
 pub mod history;
+pub mod lag;
 pub mod lease;
 pub mod leaseless;
 pub mod outage;
 pub mod owner;
 pub mod publication;
 pub mod repair;
+pub mod replication;
 pub mod reset;
 pub mod rollback;
 pub mod standby;

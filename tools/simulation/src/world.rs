@@ -34,7 +34,7 @@ pub struct Report {
     pub coverage: Coverage,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Settings {
     pub options: Options,
     /// The limit on the latency in one direction, without faults.
@@ -131,6 +131,21 @@ impl World {
             create_main(world.clone()).await;
             let coverage = std::mem::take(&mut world.checker.lock().coverage);
             Report { trace_hash: world.trace_hasher.lock().finish(), coverage }
+        })
+    }
+
+    /// Returns a second, empty bucket with the same clock and settings, and without faults.
+    pub(crate) fn create_sibling(&self) -> Arc<Self> {
+        let accepts_missing_key = self.bucket.lock().accepts_missing_key;
+        Arc::new(Self {
+            scheduler: self.scheduler.clone(),
+            settings: self.settings.clone(),
+            bucket: Mutex::new(Bucket { accepts_missing_key, ..Bucket::default() }),
+            checker: Mutex::new(Checker::new(self.settings.options.clone())),
+            fault_probabilities: Mutex::default(),
+            faults_end_at: Mutex::default(),
+            trace_hasher: Mutex::default(),
+            prints_trace: self.prints_trace,
         })
     }
 

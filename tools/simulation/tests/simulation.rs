@@ -2,7 +2,9 @@
 
 mod branch_races;
 
-use pailfs_simulation::{FIRST_DORMANCY_SEED, run_late_restore_point, run_seeds, run_simulation};
+use pailfs_simulation::{
+    FIRST_DORMANCY_SEED, run_late_restore_point, run_replication, run_seeds, run_simulation,
+};
 
 const QUICK_SEED_COUNT: u64 = 600;
 
@@ -115,4 +117,18 @@ fn a_seed_determines_its_run() {
         assert_eq!(run_simulation(seed, false), *report, "seed {seed}");
     }
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+}
+
+#[test]
+fn replica_equals_its_source_through_faults() {
+    let seed_count = std::env::var("PAILFS_REPLICATION_SEEDS").map_or(Ok(60), |text| text.parse());
+    let mut events = std::collections::BTreeSet::new();
+    for index in 0..seed_count.expect("PAILFS_REPLICATION_SEEDS is a number") {
+        let seed = index + if index % 4 == 3 { FIRST_DORMANCY_SEED } else { 0 };
+        println!("seed {seed}");
+        events.extend(run_replication(seed).coverage.into_keys());
+    }
+    for name in ["fresh replica", "stale replica during an outage", "Promotion", "SourceRollback"] {
+        assert!(events.contains(name), "no seed has reached {name:?}");
+    }
 }

@@ -5,8 +5,9 @@ use std::cell::Cell;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use pailfs_engine::Snapshot;
-use pailfs_vfs::transfer::CopySource;
+use pailfs_vfs::transfer::{CopySource, FollowOptions};
 
+use super::follow::{Endpoints, FollowArguments, run_follower};
 use super::transfer_arguments::SourceArguments;
 use crate::connection::parse_url;
 use crate::output::{TransferBar, describe_changes, print_text, summarize_files};
@@ -32,6 +33,8 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME")]
     target_profile: Option<String>,
     #[command(flatten)]
+    following: FollowArguments,
+    #[command(flatten)]
     version: VersionArguments,
     #[command(flatten)]
     writer: WriterArguments,
@@ -46,6 +49,7 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
         replace,
         no_verify,
         target_profile,
+        following,
         version,
         writer,
         transfer,
@@ -53,6 +57,23 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
     let volume = transfer.connect_volume(&source_url).await.context("invalid source")?;
     // A URL that does not parse can hold credentials, and must not reach a message.
     let target_url = parse_url(&target_url).context("invalid target")?.to_string();
+    if following.follow {
+        let options = FollowOptions {
+            may_replace: replace,
+            undone_promotion: following.undo_promotion,
+            verifies_target: !no_verify,
+            fences_writer: writer.fence_writer,
+        };
+        let endpoints = Endpoints {
+            source: volume,
+            source_url: &source_url,
+            target_url: &target_url,
+            target_profile: target_profile.as_deref(),
+            transfer: &transfer,
+        };
+        let result = run_follower(endpoints, &following, options).await;
+        return result.with_context(|| format!("cannot replicate {source_url} to {target_url}"));
+    }
     let selector = version.get_selector();
     let open_target = async |snapshot: &Snapshot| {
         let target =

@@ -40,7 +40,7 @@ async fn describe_point(volume: &Volume, point: RestorePoint) -> Result<Option<R
     match volume.read_restore_point(&point).await {
         Ok(None) => return Ok(None),
         Ok(Some(manifest)) => {
-            row.version = Some(manifest.sync_version);
+            row.version = Some(manifest.get_visible_version());
             row.size = Some(Namespace::decode(&manifest)?.files.values().map(|f| f.size).sum());
         }
         Err(error @ Error::Store(_)) => return Err(error.into()),

@@ -22,7 +22,7 @@ pub struct TransferArguments {
 }
 
 impl TransferArguments {
-    fn build_options(&self) -> Result<Options> {
+    pub fn build_options(&self) -> Result<Options> {
         let memory_limit = check_memory_limit(self.memory_limit)?;
         Ok(Options { memory_limit, is_bulk_transfer: true, ..Options::default() })
     }

@@ -4,6 +4,7 @@
 
 mod connections;
 mod families;
+mod follower;
 mod latencies;
 
 use std::collections::HashSet;
@@ -19,6 +20,7 @@ use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
+pub use self::follower::start_follower_server;
 pub use self::latencies::Latencies;
 use crate::startup::bind_port;
 use crate::status::MountStatus;

@@ -68,7 +68,7 @@ pub async fn read_stored_volume(
             Err(pailfs_engine::Error::VolumeNotFound) if arguments.daemon.writer => Ok(None),
             result => {
                 let manifest = result?.0;
-                let (volume_id, version) = (manifest.volume_id.0, manifest.sync_version.0);
+                let (volume_id, version) = (manifest.volume_id.0, manifest.get_visible_version().0);
                 Ok(Some(StoredVolume { volume_id, version }))
             }
         }

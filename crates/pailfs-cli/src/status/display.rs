@@ -19,6 +19,9 @@ impl Display for VolumeStatus {
         self.format.map_or(Ok(()), |format| write_row(output, "format", format))?;
         self.parent.as_ref().map_or(Ok(()), |url| write_row(output, "branch of", url))?;
         write_row(output, "version", self.version)?;
+        self.replica_of
+            .iter()
+            .try_for_each(|url| write_row(output, "replica of", url.escape_debug()))?;
         write_row(
             output,
             "writer",
@@ -77,6 +80,7 @@ fn write_peers(output: &mut Formatter<'_>, PeerStatus { group, share }: &PeerSta
 impl Display for BucketStatus {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         self.volume.fmt(output)?;
+        self.follower.iter().try_for_each(|follower| follower.fmt(output))?;
         if !self.leases.iter().any(|lease| lease.is_writer && !lease.expired) {
             write_row(output, "lease", "no writer is running")?;
         }

@@ -2,6 +2,7 @@
 
 mod display;
 mod readers;
+mod replica;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -136,7 +137,12 @@ fn find_task_failure(volume: &Volume, task_name: &str) -> Option<String> {
     (!error.recovered).then_some(error.message)
 }
 
-fn describe_staleness(volume: &Volume, lease_error: Option<Error>) -> Option<String> {
+fn describe_staleness(volume: &Volume, role: &Role, lease_error: Option<Error>) -> Option<String> {
+    if let Role::Reader(snapshots) = role
+        && let Some(outage) = snapshots.find_follower_outage()
+    {
+        return Some(outage.cause);
+    }
     let cause = volume.get_store().get_last_error().or_else(|| find_task_failure(volume, "poll"));
     match (lease_error, cause) {
         (Some(error @ (Error::LeaseExpired | Error::ProtectionEnded)), Some(cause)) => {
@@ -210,7 +216,7 @@ impl MountStatus {
         let (state, message) = match &error {
             Some(error @ Error::Fenced(_)) => (MountState::Fenced, Some(error.to_string())),
             Some(error) => (MountState::Failed, Some(error.to_string())),
-            None if is_stale => (MountState::Stale, describe_staleness(volume, lease_error)),
+            None if is_stale => (MountState::Stale, describe_staleness(volume, role, lease_error)),
             None if outage.is_some() => (MountState::Unreachable, outage),
             None if degradation.is_some() => (MountState::Degraded, degradation),
             None => (MountState::Ok, None),

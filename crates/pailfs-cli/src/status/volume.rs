@@ -10,6 +10,8 @@ use pailfs_store::VolumeUrl;
 use pailfs_vfs::{FileRecord, Namespace};
 use serde::{Deserialize, Serialize};
 
+use super::replica::FollowerSummary;
+
 /// What one manifest says.
 #[derive(Serialize, Deserialize)]
 pub struct VolumeStatus {
@@ -18,8 +20,10 @@ pub struct VolumeStatus {
     pub format: Option<u32>,
     /// The URL of the parent, if the volume is a branch. The byte counts include the shared objects.
     pub parent: Option<String>,
-    /// The version of the last sync.
+    /// The version of the last sync, which is the source's in a replica.
     pub version: Version,
+    /// The source's URL, while the volume is a replica.
+    pub replica_of: Option<String>,
     pub manifest_version: Version,
     pub epoch: Epoch,
     pub writer_host: String,
@@ -46,7 +50,8 @@ impl VolumeStatus {
                 .last()
                 .zip(url.parse().ok())
                 .map(|(base, url)| VolumeUrl { prefix: base.prefix.clone(), ..url }.to_string()),
-            version: manifest.sync_version,
+            version: manifest.get_visible_version(),
+            replica_of: manifest.get_replica_state().map(|state| state.source_url.clone()),
             manifest_version: manifest.version,
             epoch: manifest.epoch,
             writer_host: manifest.writer_host.clone(),
@@ -65,6 +70,8 @@ pub struct BucketStatus {
     pub volume: VolumeStatus,
     /// Their ages use this machine's clock, so that reading the status needs no write access.
     pub leases: Vec<LeaseSummary>,
+    /// `None` unless the volume is a replica.
+    pub follower: Option<FollowerSummary>,
 }
 
 impl BucketStatus {
@@ -76,6 +83,7 @@ impl BucketStatus {
         Ok(Self {
             volume: VolumeStatus::new(url, &manifest, Namespace::decode(&manifest)?.files),
             leases: leases.collect(),
+            follower: FollowerSummary::read(volume, &manifest).await?,
         })
     }
 }

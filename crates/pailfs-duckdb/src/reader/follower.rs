@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::ReplicaHost;
 use super::clock::{read_clock, wait_for_notification};
-use super::freshness::{FRESHNESS_BOUND, FreshnessLog, Requirements};
+use super::freshness::{FOLLOWER_OUTAGE_CAUSE, FRESHNESS_BOUND, FreshnessLog, Requirements};
 use super::replica_set::{HeldVersion, Replica, ReplicaSet, remove_time};
 use super::source::Source;
 use super::worker::Worker;
@@ -214,6 +214,14 @@ impl Follower {
                  unreachable",
                 staleness.as_secs_f64()
             )),
+            None if staleness > FRESHNESS_BOUND
+                && state.freshness.has_follower_outage_since(Duration::ZERO) =>
+            {
+                Some(format!(
+                    "the reader of {url} is {:.0} s behind at version {version}: {FOLLOWER_OUTAGE_CAUSE}",
+                    staleness.as_secs_f64()
+                ))
+            }
             None => None,
         })
     }

@@ -16,6 +16,13 @@ const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 /// neither throttled nor refused a request. Only such an outage suspends the bound.
 const MIN_CONFIRMED_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 
+/// The staleness of a version without a confirmation, such as a replica's whose follower has stopped
+/// before this reader opened. The time since the machine's start could be too low.
+const UNKNOWN_STALENESS: Duration = Duration::from_secs(1_000_000_000);
+
+pub(super) const FOLLOWER_OUTAGE_CAUSE: &str =
+    "the replica's follower has stopped, or is cut off from its source";
+
 /// How long a request waits for the result of a later poll, before it fails for an outage.
 const LATER_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,6 +33,20 @@ pub struct Requirements {
     pub min_version: u64,
     /// The request fails instead of reading older data.
     pub max_staleness: Duration,
+}
+
+fn refuse_staleness(
+    cause: &str,
+    version: u64,
+    staleness: Duration,
+    requirements: Requirements,
+) -> Error {
+    let message = format!(
+        "{cause}, and the staleness of version {version} is {:.1} s, above max_staleness={}",
+        staleness.as_secs_f64(),
+        requirements.max_staleness.as_secs_f64()
+    );
+    Error::new(ErrorKind::StaleSnapshot, message)
 }
 
 /// What the daemon has reported.
@@ -41,6 +62,8 @@ pub(super) struct FreshnessLog {
     outage_reported_at: Option<Duration>,
     /// A poll that was sent at this time, or later, has failed.
     failed_poll_sent_at: Option<Duration>,
+    /// A poll that was sent at this time has shown that the replica's follower is interrupted.
+    follower_outage_at: Option<Duration>,
     lease_ends_at: Duration,
     lease_slack: Duration,
     lease_duration: Duration,
@@ -64,6 +87,8 @@ impl FreshnessLog {
                 is_outage.then(|| self.outage_reported_at.unwrap_or(*measured_at));
             self.failed_poll_sent_at =
                 freshness.failed_poll_age.map(|age| measured_at.saturating_sub(age));
+            self.follower_outage_at =
+                freshness.follower_outage_age.map(|age| measured_at.saturating_sub(age));
             self.lease_slack = freshness.lease_slack;
             self.lease_duration = freshness.lease_duration;
             let lease_remaining = freshness.lease_remaining.unwrap_or(Duration::MAX);
@@ -80,7 +105,8 @@ impl FreshnessLog {
     pub fn get_staleness(&self, version: u64, time: Duration) -> Duration {
         // A later version includes whatever an earlier one does.
         let confirmed_at = self.confirmations.range(..=version).next_back();
-        time.saturating_sub(confirmed_at.map_or(Duration::ZERO, |(_, &time)| time))
+        let confirmed_at = confirmed_at.map(|(_, &time)| time).filter(|time| !time.is_zero());
+        confirmed_at.map_or(UNKNOWN_STALENESS, |confirmed_at| time.saturating_sub(confirmed_at))
     }
 
     /// Returns the highest staleness that a request accepts outside an outage. The daemon retains a
@@ -94,6 +120,13 @@ impl FreshnessLog {
     pub fn is_outage(&self, time: Duration) -> bool {
         self.outage_reported_at.is_some()
             && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
+    }
+
+    /// Whether a poll that was sent after `time` has shown that the volume is a replica whose
+    /// follower is interrupted.
+    pub fn has_follower_outage_since(&self, time: Duration) -> bool {
+        self.follower_outage_at >= Some(time)
+            && self.get_staleness(self.latest_version, self.last_report_at) > MIN_OUTAGE_DURATION
     }
 
     /// Whether the lease of the latest version had ended at the last report.
@@ -129,20 +162,31 @@ impl FreshnessLog {
             // A named snapshot never becomes stale, so only the daemon's report shows its outage.
             let is_lease_sufficient = arrived_at + self.lease_duration <= self.lease_ends_at
                 || self.is_unreachable && arrived_at < self.last_report_at + OUTAGE_REPORT_VALIDITY;
+            // The replica's bucket answers, so only its latest version is exempt from the bound.
+            let is_exempt =
+                version >= self.latest_version && self.has_follower_outage_since(arrived_at);
+            if is_exempt && staleness > requirements.max_staleness {
+                return Err(refuse_staleness(
+                    FOLLOWER_OUTAGE_CAUSE,
+                    version,
+                    staleness,
+                    requirements,
+                ));
+            }
             return Ok(is_lease_sufficient
-                && staleness <= requirements.max_staleness.min(self.get_staleness_bound()));
+                && (is_exempt
+                    || staleness <= requirements.max_staleness.min(self.get_staleness_bound())));
         }
         if staleness > requirements.max_staleness {
             if !self.has_outage_continued(arrived_at) {
                 return Ok(false);
             }
-            let message = format!(
-                "the bucket is unreachable, and the staleness of version {version} is {:.1} s, \
-                 above max_staleness={}",
-                staleness.as_secs_f64(),
-                requirements.max_staleness.as_secs_f64()
-            );
-            return Err(Error::new(ErrorKind::StaleSnapshot, message));
+            return Err(refuse_staleness(
+                "the bucket is unreachable",
+                version,
+                staleness,
+                requirements,
+            ));
         }
         // A replica that trails the daemon reaches the bound earlier than the latest version.
         let outage_duration = self.get_staleness(self.latest_version, self.last_report_at);
@@ -157,6 +201,7 @@ impl FreshnessLog {
         let cause = match version < min_version {
             true if self.get_staleness(version, arrived_at).is_zero() => "no later version exists",
             true if self.has_outage_continued(arrived_at) => "the bucket is unreachable",
+            true if self.has_follower_outage_since(arrived_at) => FOLLOWER_OUTAGE_CAUSE,
             _ => return Ok(()),
         };
         let message = format!("version {version} is below min_version={min_version}, and {cause}");
@@ -177,6 +222,7 @@ mod tests {
             volume_id: 1,
             version: 7,
             is_reachable,
+            follower_outage_age: None,
             failed_poll_age: (!is_reachable).then_some(Duration::ZERO),
             staleness: vec![(7, Duration::from_secs(staleness))],
             lease_remaining: Some(Duration::from_secs(100)),
@@ -230,6 +276,21 @@ mod tests {
         let log = create_log(1000, 60, false);
         assert_eq!(log.accepts_version(7, ANY, Duration::from_millis(999_999)), Ok(true));
         assert_eq!(log.accepts_version(7, ANY, Duration::from_millis(1_000_001)), Ok(false));
+    }
+
+    #[test]
+    fn outage_of_a_follower_exempts_only_the_latest_version_after_a_later_poll() {
+        let at = Duration::from_secs;
+        let mut log =
+            FreshnessLog { follower_outage_at: Some(at(999)), ..create_log(1000, 60, true) };
+        log.confirmations.insert(6, at(930));
+        assert_eq!(log.accepts_version(7, ANY, at(999)), Ok(true));
+        assert_eq!(log.accepts_version(7, ANY, at(1000)), Ok(false));
+        assert_eq!(log.accepts_version(6, ANY, at(999)), Ok(false));
+        assert!(
+            log.accepts_version(7, Requirements { max_staleness: at(30), ..ANY }, at(999)).is_err()
+        );
+        assert!(log.check_min_version(8, at(999)).is_err() && !log.is_outage(at(999)));
     }
 
     #[test]

@@ -29,7 +29,8 @@ type VolumeKey = u128;
 type SharedIdentity = Arc<OnceLock<WriterIdentity>>;
 
 /// The variables that can select another store for one URL. A profile can name an endpoint.
-const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 7] = [
+const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 8] = [
+    pailfs_client::protocol::PROFILE_VARIABLE.as_bytes(),
     b"AWS_ENDPOINT_URL",
     b"AWS_PROFILE",
     b"AWS_CONFIG_FILE",

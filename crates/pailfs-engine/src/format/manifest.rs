@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::manifest_fields::{decode_manifest, encode_manifest};
 use super::{
-    Base, ChunkRef, Envelope, Format, HashSeed, Index, ObjectId, Settings, Value, VolumeId,
-    WriterId, decode_value, encode_value,
+    Base, ChunkRef, Envelope, Format, HashSeed, Index, ObjectId, Replication, Settings, Value,
+    VolumeId, WriterId, decode_value, encode_value,
 };
 use crate::{ChunkKey, Epoch, Error, Result, Version};
 
@@ -65,6 +65,9 @@ pub struct Manifest {
     /// Unknown in format 1, and in a manifest of an earlier release.
     #[serde(skip)]
     pub has_owner_record: Option<bool>,
+    /// Set in a replica, and in a volume that has been promoted from one.
+    #[serde(skip)]
+    pub replication: Option<Replication>,
 }
 
 /// A writer that has been replaced.

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use prost::Message;
 
 use super::envelope::count_nanoseconds;
+use super::replication::REPLICA_FEATURE;
 use super::settings::FORMAT_3_FEATURE;
 use super::{
-    Base, FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge, Settings, Usage,
-    VolumeId, WriterId, WriterRecord, decode_fields, decode_value, encode_value,
+    Base, FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge, Replication, Settings,
+    Usage, VolumeId, WriterId, WriterRecord, decode_fields, decode_value, encode_value,
 };
 use crate::{Epoch, Result, Version};
 
@@ -51,6 +52,8 @@ struct ManifestFields {
     has_owner_record: Option<bool>,
     #[prost(message, repeated, tag = "45")]
     bases: Vec<Base>,
+    #[prost(message, optional, tag = "50")]
+    replication: Option<Replication>,
 }
 
 #[derive(Message)]
@@ -137,7 +140,7 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
     let inline_objects = manifest.inline_objects.iter().map(|(object_id, body)| {
         InlineObjectFields { object_id: encode_value(object_id), body: body.clone() }
     });
-    let fields = ManifestFields {
+    let mut fields = ManifestFields {
         volume_id: manifest.volume_id.0,
         version: manifest.version.0,
         sync_version: manifest.sync_version.0,
@@ -154,12 +157,20 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
         bases: manifest.bases.clone(),
         settings: (&manifest.settings).into(),
         has_owner_record: manifest.has_owner_record,
+        replication: manifest.replication.clone(),
     };
+    fields
+        .settings
+        .features
+        .reader
+        .extend(manifest.get_replica_state().map(|_| REPLICA_FEATURE.into()));
     fields.encode_to_vec()
 }
 
 pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
-    let fields: ManifestFields = decode_fields(key, payload)?;
+    let mut fields: ManifestFields = decode_fields(key, payload)?;
+    // It follows from `replication`, and must not outlive that in a copy of the settings.
+    fields.settings.features.reader.retain(|name| name != REPLICA_FEATURE);
     // A feature can change the encoding of the indexes, which is then no damage.
     fields.settings.features.check_role(FeatureRole::Reader)?;
     let previous_writers = fields.previous_writers.iter().map(|record| WriterRecord {
@@ -186,5 +197,6 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
         bases: fields.bases,
         settings: fields.settings.into(),
         has_owner_record: fields.has_owner_record,
+        replication: fields.replication,
     })
 }

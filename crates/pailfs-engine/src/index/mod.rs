@@ -1,5 +1,6 @@
 //! Reading and writing the layers of an index. The chunk index and the object index share it.
 
+mod appended;
 mod build;
 mod disk_tables;
 mod lookup;
@@ -7,6 +8,7 @@ mod scan;
 
 use std::sync::Arc;
 
+pub(crate) use appended::find_appended_layers;
 pub(crate) use build::{LayerBuilder, StoredLayer};
 use bytes::Bytes;
 pub(crate) use disk_tables::PRELOAD_BATCH_SIZE;

@@ -339,7 +339,10 @@ impl Poller {
     ) -> Result<Option<(Manifest, ETag)>> {
         let reply = self.volume.poll_manifest(store, &known.etag).await?;
         if let Some((manifest, _)) = &reply {
-            let descent = manifest.check_descent(known.snapshot.get_manifest().get_origin());
+            let known = known.snapshot.get_manifest();
+            let descent = manifest
+                .check_descent(known.get_origin())
+                .and_then(|()| manifest.check_visible_order(known));
             descent.inspect_err(|_| self.state.lock().has_diverged = true)?;
         }
         Ok(reply)

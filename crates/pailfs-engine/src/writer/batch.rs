@@ -8,7 +8,7 @@ use futures::future::try_join;
 use pailfs_store::Priority;
 
 use super::{Edit, LogObject, StagedChunk, Writer};
-use crate::format::{ChunkRef, ObjectId, Usage};
+use crate::format::{ChunkRef, ObjectId, SourceCommit, Usage};
 use crate::index::LayerBuilder;
 use crate::maintenance::ReferenceChanges;
 use crate::{ChunkKey, FileId, Result};
@@ -35,7 +35,7 @@ impl Batch {
         for (key, staged) in self.chunks {
             builder.append_entry(key, Some(staged)).await?;
         }
-        builder.finish(self.metadata).await
+        builder.finish(self.metadata, None).await
     }
 }
 
@@ -75,7 +75,13 @@ impl<'a> EditBuilder<'a> {
     ///
     /// A commit into empty indexes hides no entry, so it is published as flushed, and the tables of
     /// an import are not written twice. A flush of empty indexes publishes nothing meanwhile.
-    pub async fn finish(self, metadata: Bytes) -> Result<Edit> {
+    ///
+    /// `source_commit` is the sync of a replica's source that this one copies.
+    pub async fn finish(
+        self,
+        metadata: Bytes,
+        source_commit: Option<SourceCommit>,
+    ) -> Result<Edit> {
         let Self { writer: Writer { state, uploader, .. }, chunk_layer, objects, references } =
             self;
         let mut flushed_usage = state
@@ -124,6 +130,11 @@ impl<'a> EditBuilder<'a> {
                 manifest.usage = usage;
             }
             manifest.metadata = metadata;
+            if let Some(replication) =
+                manifest.replication.as_mut().filter(|_| source_commit.is_some())
+            {
+                replication.commit = source_commit;
+            }
             manifest.sync_version = manifest.version;
         });
         edit.inline_objects = unstored;

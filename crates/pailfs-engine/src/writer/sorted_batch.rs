@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::batch::EditBuilder;
 use super::{StagedChunk, Writer};
+use crate::format::SourceCommit;
 use crate::{ChunkKey, FileId, Result, Version};
 
 /// How many chunks can be compressed in parallel, while their entries wait for a location.
@@ -40,9 +41,18 @@ impl<'a> SortedBatch<'a> {
     }
 
     /// Publishes the batch atomically with `metadata`, and returns its version once it is durable.
-    pub async fn commit(mut self, metadata: Bytes) -> Result<Version> {
+    pub async fn commit(self, metadata: Bytes) -> Result<Version> {
+        self.commit_copy(metadata, None).await
+    }
+
+    /// Like [`SortedBatch::commit`], and records in a replica that it now has `source_commit`.
+    pub async fn commit_copy(
+        mut self,
+        metadata: Bytes,
+        source_commit: Option<SourceCommit>,
+    ) -> Result<Version> {
         self.drain_entries(0).await?;
-        self.writer.publish_edit(self.builder.finish(metadata)).await
+        self.writer.publish_edit(self.builder.finish(metadata, source_commit)).await
     }
 
     /// Moves all but the last `retained_count` pending entries into the index layer.

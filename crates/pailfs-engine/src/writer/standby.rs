@@ -214,7 +214,16 @@ impl Volume {
     pub async fn wait_for_inactive_version(&self) -> Result<Version> {
         let (mut watch, mut last_evidence) = (WriterWatch::new(self), None);
         loop {
-            let outcome = watch.poll_writer(|_| Ok(())).await;
+            let outcome = watch.poll_writer(|_| Ok(())).await.map(|status| {
+                // A replica gets a writer only after its promotion, even if its follower has died.
+                match watch.manifest.as_ref().and_then(|(manifest, _)| manifest.get_replica_state())
+                {
+                    Some(state) => {
+                        WriterStatus::Active(format!("the follower of {}", state.source_url))
+                    }
+                    None => status,
+                }
+            });
             self.record_outcome("standby", &outcome);
             match outcome {
                 Ok(WriterStatus::Inactive(version)) => return Ok(version),
@@ -241,6 +250,9 @@ impl Writer {
         volume: &Arc<Volume>,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
+        let check_manifest = |manifest: &Manifest| {
+            volume.options.check_replica_access(manifest).and_then(|()| check_manifest(manifest))
+        };
         let mut may_repeat = true;
         loop {
             let (inactive_version, predecessor) =

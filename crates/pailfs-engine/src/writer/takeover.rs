@@ -15,8 +15,9 @@ use super::{NoticeSender, WriterState};
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{
-    HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, HISTORY_SUMMARY_KEY, LINEAGE_KEY, MANIFEST_KEY,
-    OWNER_KEY, RELEASE_PREFIX, is_fixed_key, is_random_key, parse_dormancy_key, parse_settings_key,
+    FOLLOWER_RECORD_KEY, HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, HISTORY_SUMMARY_KEY, LINEAGE_KEY,
+    MANIFEST_KEY, OWNER_KEY, RELEASE_PREFIX, is_fixed_key, is_random_key, parse_dormancy_key,
+    parse_settings_key,
 };
 use crate::lease::LeaseEtags;
 use crate::{Epoch, Error, Result, Volume};
@@ -65,6 +66,7 @@ pub(super) async fn acquire_epoch(
                 manifest.sync_version = manifest.version;
             }
         }
+        volume.options.apply_replica_takeover(&mut manifest);
         let competing: Option<Object> =
             match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
                 PutOutcome::Superseded(competing) => competing,
@@ -87,7 +89,7 @@ pub(super) async fn acquire_epoch(
         if current.epoch > Epoch(0) {
             competing.check_descent(current.get_origin())?;
         }
-        check_replaceable(&competing, &check_manifest)?;
+        check_replaceable(volume, &competing, &check_manifest)?;
         notices.request_pause(competing.epoch, sent_at)?;
         (current, condition) = (competing, Condition::IfMatch(etag));
     };
@@ -218,6 +220,7 @@ pub(crate) async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> 
             // A writer or a standby can store these before it notices that its volume was deleted.
             !is_random_key(key, PROBE_PREFIX)
                 && key != HEARTBEAT_KEY
+                && key != FOLLOWER_RECORD_KEY
                 && key != HEARTBEAT_REQUEST_KEY
                 && parse_dormancy_key(key).is_none()
                 // The `delete` of an earlier release keeps these.

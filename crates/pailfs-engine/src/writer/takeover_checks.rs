@@ -28,10 +28,12 @@ pub(crate) struct PassedChecks {
 
 /// Fails unless this release may write `manifest`, and `check_manifest` accepts it.
 pub(super) fn check_replaceable(
+    volume: &Volume,
     manifest: &Manifest,
     check_manifest: impl Fn(&Manifest) -> Result<()>,
 ) -> Result<()> {
     manifest.check_features(FeatureRole::Writer)?;
+    volume.options.check_replica_access(manifest)?;
     check_manifest(manifest)
 }
 
@@ -42,7 +44,7 @@ pub(super) async fn run_checks(
     check_manifest: impl Fn(&Manifest) -> Result<()>,
 ) -> Result<PassedChecks> {
     let (manifest, no_leases) = (&predecessor.manifest, LeaseEtags::new());
-    check_replaceable(manifest, check_manifest)?;
+    check_replaceable(volume, manifest, check_manifest)?;
     let check_prefix = async {
         match predecessor.condition {
             // An incomplete listing could have hidden a volume that has lost its manifest.

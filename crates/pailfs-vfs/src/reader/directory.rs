@@ -30,7 +30,7 @@ pub struct SnapshotDirectory {
 impl SnapshotDirectory {
     pub(super) fn new(snapshot: Snapshot, prefetcher: Arc<Prefetcher>) -> Result<Self> {
         let manifest = snapshot.get_manifest();
-        let (version, namespace) = (manifest.sync_version, Namespace::decode(manifest)?);
+        let (version, namespace) = (manifest.get_visible_version(), Namespace::decode(manifest)?);
         Ok(Self {
             version,
             namespace,
@@ -195,7 +195,7 @@ impl SnapshotDirectory {
     pub(super) fn rebase(&self, candidate: Snapshot) {
         let manifest = candidate.get_manifest();
         if let Some(snapshot) = &mut *self.snapshot.write()
-            && manifest.sync_version == self.version
+            && manifest.get_visible_version() == self.version
             && (manifest.version > snapshot.get_manifest().version
                 || snapshot.check_lease().is_err() && candidate.check_lease().is_ok()
                 || manifest.version == snapshot.get_manifest().version

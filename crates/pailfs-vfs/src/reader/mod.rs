@@ -9,6 +9,7 @@
 //!   Only the latest one gets a new lease, if a poll under that lease confirms it.
 
 mod directory;
+mod follower_watch;
 mod outage;
 mod reopen;
 
@@ -17,6 +18,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use directory::SnapshotDirectory;
+pub(crate) use follower_watch::FOLLOWER_SILENCE_TIMEOUT;
+pub use follower_watch::FollowerOutage;
+use follower_watch::FollowerWatch;
 use pailfs_engine::{OutageEvidence, Reader, Snapshot, Version, VersionSelector, Volume};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -69,6 +73,7 @@ pub struct SnapshotSet {
     reopening: tokio::sync::Mutex<()>,
     prefetcher: Arc<Prefetcher>,
     outage: OutageState,
+    follower_watch: Arc<FollowerWatch>,
     shutdown: DropGuard,
 }
 
@@ -121,7 +126,7 @@ impl SnapshotSet {
         reader: Reader,
         prefetcher: Prefetcher,
     ) -> Result<Arc<Self>> {
-        let head = reader.get_head();
+        let (head, shutdown) = (reader.get_head(), CancellationToken::new());
         let set = Arc::new(Self {
             volume: volume.clone(),
             reader,
@@ -129,7 +134,8 @@ impl SnapshotSet {
             reopening: tokio::sync::Mutex::default(),
             prefetcher: Arc::new(prefetcher),
             outage: OutageState::default(),
-            shutdown: CancellationToken::new().drop_guard(),
+            follower_watch: FollowerWatch::new(volume, shutdown.clone()),
+            shutdown: shutdown.drop_guard(),
         });
         if let Err(error) = set.adopt_snapshot(head.snapshot, head.confirmed_at) {
             set.close().await;
@@ -150,6 +156,7 @@ impl SnapshotSet {
         };
         while let Some(set) = set.upgrade() {
             let head = heads.borrow_and_update().clone();
+            set.follower_watch.follow_head(&head);
             let outcome = set.adopt_snapshot(head.snapshot, head.confirmed_at);
             set.volume.record_outcome("advance", &outcome);
             set.release_unused_snapshots();
@@ -176,7 +183,9 @@ impl SnapshotSet {
         confirmed_at: Duration,
     ) -> Result<Arc<SnapshotDirectory>> {
         let mut retained = self.retained.lock();
-        let version = snapshot.get_manifest().sync_version;
+        let version = snapshot.get_manifest().get_visible_version();
+        let confirmed_at =
+            self.follower_watch.limit_confirmation(snapshot.get_manifest(), confirmed_at);
         let latest = retained.values_mut().next_back();
         match latest {
             Some(latest) if latest.directory.version >= version => {
@@ -284,7 +293,7 @@ impl SnapshotSet {
         let was_idle = self.reader.record_activity() || self.is_latest_unloaded();
         let poll_interval = self.volume.get_options().poll_interval;
         let max_staleness = if was_idle { poll_interval } else { MAX_STALENESS };
-        self.wait_for_link_target(max_staleness, min_version).await
+        self.wait_for_link_target(max_staleness, MAX_STALENESS, min_version).await
     }
 
     /// Like [`SnapshotSet::wait_for_latest`], with the bound `max_staleness`.
@@ -301,7 +310,28 @@ impl SnapshotSet {
         max_staleness: Duration,
         evidence: OutageEvidence,
     ) -> Result<Arc<SnapshotDirectory>> {
+        // A client that accepts such evidence checks the staleness itself, and asks again. It also
+        // asks for a fresh poll where it has no such bound, which must not wait for a follower.
+        let max_lag = match evidence {
+            OutageEvidence::RecentPolls => max_staleness.max(MAX_STALENESS),
+            OutageEvidence::LaterPoll => max_staleness,
+        };
+        self.wait_for_bounds(max_staleness, max_lag, evidence).await
+    }
+
+    /// In a replica, `max_staleness` applies to its own commits, and `max_lag` to its source's.
+    async fn wait_for_bounds(
+        &self,
+        max_staleness: Duration,
+        max_lag: Duration,
+        evidence: OutageEvidence,
+    ) -> Result<Arc<SnapshotDirectory>> {
+        let required_at = self.volume.get_time().saturating_sub(max_lag);
         let head = self.reader.wait_for_head_or_outage(max_staleness, evidence).await?;
+        let head = self
+            .follower_watch
+            .wait_for_confirmation(&self.reader, head, required_at, evidence)
+            .await?;
         if head.snapshot.check_lease().is_err() {
             self.detect_outage();
         }
@@ -338,6 +368,11 @@ impl SnapshotSet {
         self.prefetcher.wait_for_preloads().await;
     }
 
+    /// Returns why the follower of a replica counts as an unreachable store, if it does.
+    pub fn find_follower_outage(&self) -> Option<FollowerOutage> {
+        self.follower_watch.find_outage(&self.reader.get_head())
+    }
+
     /// Returns how current each retained snapshot is. Never waits.
     pub fn get_freshness(&self) -> Freshness {
         let retained = self.retained.lock();
@@ -345,7 +380,7 @@ impl SnapshotSet {
         let get_staleness = |entry: &Retained| now.saturating_sub(entry.confirmed_at).as_secs_f64();
         Freshness {
             version: retained.keys().next_back().copied().unwrap_or_default(),
-            reachable: self.reader.is_store_reachable(),
+            reachable: self.reader.is_store_reachable() && self.find_follower_outage().is_none(),
             staleness_seconds: retained
                 .iter()
                 .map(|(&version, entry)| (version, get_staleness(entry)))

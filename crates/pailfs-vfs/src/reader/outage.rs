@@ -88,17 +88,18 @@ impl SnapshotSet {
 
     /// Like [`SnapshotSet::wait_for_snapshot`], for a client that cannot try another version. In an
     /// outage it prefers the last used one to one that was never loaded, unless that is below
-    /// `min_version`.
+    /// `min_version`. `max_lag` bounds the staleness of a replica relative to its source.
     pub async fn wait_for_link_target(
         &self,
         max_staleness: Duration,
+        max_lag: Duration,
         min_version: Version,
     ) -> Result<Arc<SnapshotDirectory>> {
         let required_at = self.volume.get_time().saturating_sub(max_staleness);
         loop {
             let max_staleness = self.volume.get_time() - required_at;
             let mut target =
-                self.wait_for_snapshot_or_outage(max_staleness, OutageEvidence::LaterPoll).await?;
+                self.wait_for_bounds(max_staleness, max_lag, OutageEvidence::LaterPoll).await?;
             let confirmed_at = self.reader.get_head().confirmed_at;
             if confirmed_at < required_at
                 && self.is_latest_unloaded()

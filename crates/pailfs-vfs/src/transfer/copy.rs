@@ -148,7 +148,17 @@ fn compute_digest(metadata: &[u8], source_id: u64) -> Vec<u8> {
     xxh3_128_with_seed(metadata, source_id).to_le_bytes().into()
 }
 
-fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
+/// Fails unless `source` continues from its commit `origin`, which was read at `location_digest`.
+pub(super) async fn check_continuation(
+    source: &Snapshot,
+    origin: &str,
+    location_digest: &[u8],
+) -> Result<()> {
+    let record = CopyRecord { location_digest: location_digest.into(), ..CopyRecord::default() };
+    record.find_divergence(source, origin).await?.map_or(Ok(()), |cause| Err(refuse_source(cause)))
+}
+
+pub(super) fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
     let location = source.get_volume().get_store().format_location();
     compute_digest(location.as_bytes(), source.get_manifest().volume_id.0)
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pailfs_duckdb::version_series::is_same_series;
-use pailfs_engine::format::{ChunkRef, Format, Manifest, ObjectId};
+use pailfs_engine::format::{ChunkRef, Format, Manifest, ObjectId, SourceCommit};
 use pailfs_engine::{Error, FileId, Snapshot, SortedBatch, Version, Writer};
 
 use super::Progress;
@@ -89,6 +89,16 @@ pub(super) trait ChunkSource {
     /// Whether the source's file ids are those of the volume of `manifest`.
     fn has_file_ids_of(&self, manifest: &Manifest) -> bool;
 
+    /// Returns the file of `published` that becomes `source`. `by_name` has its name, or its id.
+    fn select_base<'a>(
+        &self,
+        _source: &FileRecord,
+        _published: &'a Namespace,
+        by_name: Option<&'a FileRecord>,
+    ) -> Option<&'a FileRecord> {
+        by_name
+    }
+
     /// Returns the bytes that [`Self::write_file`] will pass to its output.
     async fn count_bytes(
         &self,
@@ -125,16 +135,17 @@ pub(super) fn plan_files(
     let published = Namespace::decode(current.get_manifest())?;
     let (mut empty, _) = published.delete_all_files();
     let follows_renames = source.has_file_ids_of(current.get_manifest());
-    let mut plan_file = |name: &String, source: FileRecord| {
+    let mut plan_file = |name: &String, file: FileRecord| {
         // The equal chunks of the same file are kept if it now has a name that the source lacks.
         let renamed = published.files.iter().find(|(name, record)| {
-            follows_renames && record.id == source.id && !files.files.contains_key(*name)
+            follows_renames && record.id == file.id && !files.files.contains_key(*name)
         });
         let base = renamed.map(|(_, record)| record).or(published.files.get(name));
-        let base = base.filter(|base| base.grid == source.grid).copied();
+        let base = source.select_base(&file, &published, base);
+        let base = base.filter(|base| base.grid == file.grid).copied();
         let base = base.unwrap_or_else(|| FileRecord::allocate(&mut empty.next_file_id));
-        let target = FileRecord { size: source.size, grid: source.grid, ..base };
-        (name.clone(), FilePlan { source, target, base })
+        let target = FileRecord { size: file.size, grid: file.grid, ..base };
+        (name.clone(), FilePlan { source: file, target, base })
     };
     let plans = files.files.iter().map(|(name, &source)| plan_file(name, source)).collect();
     Ok((plans, empty))
@@ -200,6 +211,12 @@ impl<'a> Replacement<'a> {
             false => (None, manifest.metadata.clone()),
         };
         Ok(Self { writer, batch, metadata, has_changed_files, copied_bytes })
+    }
+
+    /// Publishes the changes as the replica's copy of `source_commit`, even if there are none.
+    pub async fn commit_in_replica(self, source_commit: SourceCommit) -> Result<(), Error> {
+        let batch = self.batch.unwrap_or_else(|| SortedBatch::new(self.writer, BTreeMap::new()));
+        batch.commit_copy(self.metadata, Some(source_commit)).await.map(drop)
     }
 
     /// Publishes the changes as one version, if there are any. Returns the bytes that were copied.

@@ -87,7 +87,7 @@ pub(super) async fn verify_snapshot(
         DamagedObject { key: key.clone(), cause: damage.cause.clone(), affected_ranges }
     });
     let report = VerifyReport {
-        version: snapshot.get_manifest().sync_version,
+        version: snapshot.get_manifest().get_visible_version(),
         object_count: verification.object_count,
         chunk_count: verification.chunk_count,
         damaged_objects: damaged_objects.collect(),

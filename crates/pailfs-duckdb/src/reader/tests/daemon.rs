@@ -95,6 +95,7 @@ impl Daemon {
             version,
             is_reachable: true,
             failed_poll_age: None,
+            follower_outage_age: None,
             staleness: vec![(version, self.now - self.polled_at)],
             lease_remaining: None,
             lease_slack: Duration::from_secs(300),

@@ -1,0 +1,60 @@
+//! `pailfs promote`.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use pailfs_engine::Options;
+use pailfs_engine::format::Replication;
+use pailfs_store::SystemPlatform;
+use pailfs_vfs::transfer::{PromotionReport, build_promotion_options, promote_replica};
+use serde_json::json;
+
+use crate::connection::connect_with_options;
+use crate::output::{format_json, print_text};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The replica: the target of a `pailfs copy --follow`, which need not be running
+    url: String,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn describe_promotion(url: &str, report: &PromotionReport) -> String {
+    let Replication { source_url, commit, promotion_version } = &report.replication;
+    let (source_url, version) = (source_url.escape_debug(), promotion_version.unwrap_or_default());
+    let action = if report.is_new { "promoted" } else { "had already promoted" };
+    let heading = format!("{action} {url} at version {version}");
+    let Some(commit) = commit else {
+        return format!("{heading}: no version of {source_url} had been copied\n");
+    };
+    let known_loss = report.last_source_version.filter(|newest| newest.0 > commit.version);
+    let known_loss = known_loss
+        .map_or(String::new(), |newest| format!(" (the follower has seen version {newest})"));
+    format!(
+        "{heading}: it keeps version {} of {source_url}, and lacks every later commit of that \
+         volume{known_loss}\n\
+         the source's writer ({}) is not fenced: stop it, or both volumes accept commits\n",
+        commit.version,
+        commit.writer_host.escape_debug(),
+    )
+}
+
+pub async fn run_promote(Arguments { url, json }: Arguments) -> Result<()> {
+    let options = build_promotion_options(Arc::new(SystemPlatform::default()), Options::default());
+    let volume = connect_with_options(&url, None, options).await?;
+    let report = promote_replica(&volume).await.with_context(|| format!("cannot promote {url}"))?;
+    if !json {
+        return print_text(describe_promotion(&url, &report));
+    }
+    let Replication { source_url, commit, promotion_version } = &report.replication;
+    print_text(format_json(&json!({
+        "version": promotion_version,
+        "source_url": source_url,
+        "kept_version": commit.as_ref().map(|commit| commit.version),
+        "last_source_version": report.last_source_version,
+        "unfenced_writer_host": commit.as_ref().map(|commit| &commit.writer_host),
+    })))
+}

@@ -1,0 +1,156 @@
+//! What a replica stores about its source and its follower. `docs/internals/replication.md` has the
+//! protocol.
+
+use std::collections::BTreeMap;
+
+use super::{Manifest, TaggedRecord, WriterId};
+use crate::{Error, Result, Version};
+
+/// The reader feature of a replica. An earlier reader would report its staleness without the lag.
+pub(super) const REPLICA_FEATURE: &str = "replica";
+
+/// The manifest's record of the `copy --follow` that writes the volume, or that wrote it last.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Replication {
+    /// The URL that the follower has given for the source.
+    #[prost(string, tag = "1")]
+    pub source_url: String,
+    /// The last sync that was copied. Before the first one, the volume still has its own files.
+    #[prost(message, optional, tag = "2")]
+    pub commit: Option<SourceCommit>,
+    /// The version that `pailfs promote` has published. Without one, the volume is a replica.
+    #[prost(uint64, optional, tag = "3")]
+    pub promotion_version: Option<u64>,
+}
+
+/// One sync of a replica's source.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct SourceCommit {
+    /// The source's volume id.
+    #[prost(fixed64, tag = "1")]
+    pub source_id: u64,
+    /// The source's `sync_version`.
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
+    /// The first result of the source's [`Manifest::find_author`].
+    #[prost(fixed64, tag = "3")]
+    pub author_id: u64,
+    /// The second result of the source's [`Manifest::find_author`].
+    #[prost(bool, tag = "4")]
+    pub is_author_exact: bool,
+    /// The source's [`Manifest::format_origin`].
+    #[prost(string, tag = "5")]
+    pub origin: String,
+    /// The host and process of the source's writer, for operators.
+    #[prost(string, tag = "6")]
+    pub writer_host: String,
+    /// The digest of the source's URL and endpoint.
+    #[prost(bytes = "vec", tag = "7")]
+    pub location_digest: Vec<u8>,
+    /// The replica's file id for each file id of the source.
+    #[prost(btree_map = "uint64, uint64", tag = "8")]
+    pub file_ids: BTreeMap<u64, u64>,
+}
+
+/// How current a replica is. Its follower replaces the record each second, by a conditional PUT.
+/// All times are nanoseconds on the follower's monotonic clock.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct FollowerRecord {
+    /// The follower's id as the writer of the replica.
+    #[prost(fixed64, tag = "1")]
+    pub writer_id: u64,
+    /// Increases with each record of `writer_id`.
+    #[prost(uint64, tag = "2")]
+    pub sequence: u64,
+    /// When this record was created.
+    #[prost(uint64, tag = "3")]
+    pub created_at: u64,
+    /// The `sequence` of the last record whose PUT has been acknowledged, or 0.
+    #[prost(uint64, tag = "4")]
+    pub stored_sequence: u64,
+    /// When that acknowledgement arrived.
+    #[prost(uint64, tag = "5")]
+    pub stored_at: u64,
+    /// The replica's `sync_version` to which `confirmed_at` applies.
+    #[prost(uint64, tag = "6")]
+    pub sync_version: u64,
+    /// That version includes every sync of the source that completed before this time.
+    #[prost(uint64, optional, tag = "7")]
+    pub confirmed_at: Option<u64>,
+    /// The newest `sync_version` that the follower has seen in the source.
+    #[prost(uint64, tag = "8")]
+    pub source_version: u64,
+    /// Why the follower does not keep the replica current. Readers then treat it as an outage.
+    #[prost(string, optional, tag = "9")]
+    pub interruption: Option<String>,
+}
+
+impl TaggedRecord for FollowerRecord {
+    const RECORD_MAGIC: &[u8; 8] = b"pailfsFO";
+}
+
+impl Manifest {
+    /// Returns the replication record while the volume is a replica, which ends at its promotion.
+    pub fn get_replica_state(&self) -> Option<&Replication> {
+        self.replication.as_ref().filter(|replication| replication.promotion_version.is_none())
+    }
+
+    /// Returns the source's sync whose files a replica has.
+    pub fn get_source_commit(&self) -> Option<&SourceCommit> {
+        self.get_replica_state()?.commit.as_ref()
+    }
+
+    /// Returns the version by which clients know the files: that of the source in a replica, and
+    /// otherwise `sync_version`. A new replica has version 0, which precedes its first copy.
+    pub fn get_visible_version(&self) -> Version {
+        match self.get_replica_state() {
+            Some(Replication { commit: Some(commit), .. }) => Version(commit.version),
+            Some(_) if self.metadata.is_empty() => Version(0),
+            _ => self.sync_version,
+        }
+    }
+
+    /// Returns the writer of the last sync, which is the source's in a replica, and whether it is
+    /// exact. If that writer is no longer recorded, the result is the oldest one that is.
+    pub fn find_author(&self) -> (WriterId, bool) {
+        if let Some(commit) = self.get_source_commit() {
+            return (WriterId(commit.author_id), commit.is_author_exact);
+        }
+        // A writer that has opened and not synced yet is not the author of these files.
+        let writers = &self.previous_writers;
+        let author = writers.iter().find(|writer| writer.last_version >= self.sync_version);
+        let is_exact = self.epoch.0 <= writers.len() as u64 + 1
+            || writers.iter().any(|writer| writer.last_version < self.sync_version);
+        (author.map_or(self.writer_id, |writer| writer.writer_id), is_exact)
+    }
+
+    /// Fails if the volume is a replica, which only its follower may write.
+    pub fn refuse_replica(&self) -> Result<()> {
+        self.get_replica_state().map_or(Ok(()), |state| {
+            Err(Error::InvalidArgument(format!(
+                "the volume is a replica of {}, and refuses writers; write to that source, or run \
+                 `pailfs promote URL` to end the replication",
+                state.source_url
+            )))
+        })
+    }
+
+    /// Fails if this manifest has other files than `earlier` under a visible version that is no
+    /// higher. A reader of `earlier` could not advance to it.
+    pub(crate) fn check_visible_order(&self, earlier: &Self) -> Result<()> {
+        let (version, earlier_version) =
+            (self.get_visible_version(), earlier.get_visible_version());
+        let [origin, earlier_origin] = [self, earlier].map(|manifest| {
+            manifest.get_source_commit().map(|commit| (commit.source_id, &commit.origin))
+        });
+        if self.sync_version <= earlier.sync_version
+            || version > earlier_version
+            || (origin.is_some() && origin == earlier_origin)
+        {
+            return Ok(());
+        }
+        Err(Error::VolumeReplaced(format!(
+            "it now has version {version} of another history, which is not above its earlier version {earlier_version}"
+        )))
+    }
+}

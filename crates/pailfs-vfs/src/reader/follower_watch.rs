@@ -1,0 +1,232 @@
+//! The staleness of a replica, from the records of its follower.
+//!
+//! Invariants:
+//!
+//! - No wall clock is read. A poll that was sent at time *t* and returned an earlier record proves
+//!   that the follower's acknowledgement of a later record arrived after *t*. That one pair of times
+//!   bounds the follower's clock on the reader's, whatever delays a request.
+//! - A record confirms only its `sync_version` and later ones, of the writer that it names.
+//! - Until two further records have been stored, a new reader has no confirmation.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_engine::format::{Envelope, FollowerRecord, Manifest};
+use pailfs_engine::{Error, FOLLOWER_RECORD_KEY, Head, OutageEvidence, Reader, Result, Volume};
+use pailfs_store::{RetryPolicy, StoreError};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+/// A follower whose record has not changed for this long has stopped.
+pub(crate) const FOLLOWER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The rates of two monotonic clocks differ by less than one part in this many.
+const CLOCK_RATE_DIVISOR: i128 = 1000;
+const MAX_OBSERVATION_COUNT: usize = 8;
+/// Waiting callers start a poll this often.
+const WAITING_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A poll that is running delays the next by at most this.
+const POLL_OVERLAP_DELAY: Duration = Duration::from_millis(1500);
+const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// How long a caller waits for reloaded credentials, if the store refuses the polls.
+const REJECTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The follower's clock showed `follower_time` after the reader's showed `reader_time`.
+#[derive(Clone, Copy)]
+struct ClockBound {
+    reader_time: Duration,
+    follower_time: u64,
+}
+
+impl ClockBound {
+    /// Returns the earliest time of the reader, in nanoseconds, that can be `follower_time`.
+    fn convert_time(&self, follower_time: u64) -> i128 {
+        let elapsed = i128::from(follower_time) - i128::from(self.follower_time);
+        self.reader_time.as_nanos() as i128 + elapsed - elapsed.abs() / CLOCK_RATE_DIVISOR
+    }
+}
+
+#[derive(Default)]
+struct WatchState {
+    /// The last records of one follower, oldest first, each with the last time when a poll that
+    /// returned it was sent.
+    observations: VecDeque<(FollowerRecord, Duration)>,
+    clock_bound: Option<ClockBound>,
+    /// The last answered poll: when it was sent, and its record, unless that is missing or damaged.
+    last_reply: Option<(Duration, Option<FollowerRecord>)>,
+    /// When the first poll with that record was answered.
+    unchanged_since: Duration,
+    last_started_at: Option<Duration>,
+    running_count: usize,
+    store_error: Option<StoreError>,
+}
+
+impl WatchState {
+    /// Records the reply, which has arrived at `now`, to a poll that was sent at `sent_at`.
+    fn record_reply(&mut self, record: Option<FollowerRecord>, sent_at: Duration, now: Duration) {
+        match &self.last_reply {
+            Some((last_sent_at, _)) if *last_sent_at > sent_at => return,
+            Some((_, last_record)) if *last_record == record => {}
+            _ => self.unchanged_since = now,
+        }
+        self.last_reply = Some((sent_at, record.clone()));
+        let Some(record) = record else { return };
+        if self.observations.back().is_some_and(|(last, _)| last.writer_id != record.writer_id) {
+            (self.observations, self.clock_bound) = Default::default();
+        }
+        let earlier =
+            self.observations.iter().filter(|(seen, _)| seen.sequence < record.stored_sequence);
+        let new_bound = (earlier.map(|(_, sent_at)| *sent_at).max())
+            .map(|reader_time| ClockBound { reader_time, follower_time: record.stored_at });
+        // A record from the future shows that one of the clocks has stopped or jumped.
+        self.clock_bound = (self.clock_bound.into_iter().chain(new_bound))
+            .filter(|bound| bound.convert_time(record.created_at) <= now.as_nanos() as i128)
+            .max_by_key(|bound| bound.convert_time(record.created_at));
+        self.observations.retain(|(seen, _)| seen.sequence != record.sequence);
+        self.observations.push_back((record, sent_at));
+        if self.observations.len() > MAX_OBSERVATION_COUNT {
+            self.observations.pop_front();
+        }
+    }
+
+    /// `manifest` includes every sync of its source that completed before the returned time.
+    fn find_confirmation(&self, manifest: &Manifest) -> Option<Duration> {
+        let records = self.observations.iter().map(|(record, _)| record).filter(|record| {
+            record.writer_id == manifest.writer_id.0
+                && record.sync_version <= manifest.sync_version.0
+        });
+        let confirmed_at = records.filter_map(|record| record.confirmed_at).max()?;
+        Some(Duration::from_nanos(self.clock_bound?.convert_time(confirmed_at).try_into().ok()?))
+    }
+}
+
+/// Evidence that the follower does not keep the replica current.
+pub struct FollowerOutage {
+    /// When the last poll that has shown it was sent.
+    pub polled_at: Duration,
+    /// The cause, as a sentence.
+    pub cause: String,
+}
+
+/// Polls the follower's record while the volume is a replica, and sends no request otherwise.
+pub(super) struct FollowerWatch {
+    volume: Arc<Volume>,
+    state: Mutex<WatchState>,
+    shutdown: CancellationToken,
+}
+
+/// A stored version never becomes stale, even if it is a replica's.
+fn is_followed(manifest: &Manifest, confirmed_at: Duration) -> bool {
+    manifest.get_replica_state().is_some() && confirmed_at < Duration::MAX
+}
+
+impl FollowerWatch {
+    pub fn new(volume: &Arc<Volume>, shutdown: CancellationToken) -> Arc<Self> {
+        Arc::new(Self { volume: volume.clone(), state: Mutex::default(), shutdown })
+    }
+
+    /// Returns the time as of which `manifest`, which was its volume's newest at `confirmed_at`,
+    /// includes every commit. That is time 0 for a replica whose lag is unknown.
+    pub fn limit_confirmation(&self, manifest: &Manifest, confirmed_at: Duration) -> Duration {
+        if !is_followed(manifest, confirmed_at) {
+            return confirmed_at;
+        }
+        self.state.lock().find_confirmation(manifest).unwrap_or_default().min(confirmed_at)
+    }
+
+    /// Returns why the follower of `head` counts as an unreachable store, if it does.
+    pub fn find_outage(&self, head: &Head) -> Option<FollowerOutage> {
+        let (manifest, state) = (head.snapshot.get_manifest(), self.state.lock());
+        let (polled_at, record) =
+            state.last_reply.as_ref().filter(|_| is_followed(manifest, head.confirmed_at))?;
+        let own_record = record.as_ref().filter(|record| record.writer_id == manifest.writer_id.0);
+        let is_silent = *polled_at >= state.unchanged_since + FOLLOWER_SILENCE_TIMEOUT;
+        let cause = match own_record.and_then(|record| record.interruption.clone()) {
+            _ if is_silent => "the follower has stopped, or cannot reach the replica".to_owned(),
+            cause => cause?,
+        };
+        Some(FollowerOutage { polled_at: *polled_at, cause })
+    }
+
+    /// Gives each poll of the manifest, such as the one that has confirmed `head`, one of the record.
+    pub fn follow_head(self: &Arc<Self>, head: &Head) {
+        if is_followed(head.snapshot.get_manifest(), head.confirmed_at) {
+            self.start_poll(head.confirmed_at);
+        }
+    }
+
+    /// Starts a poll, unless one was sent at `required_at` or later.
+    fn start_poll(self: &Arc<Self>, required_at: Duration) {
+        let (mut state, sent_at) = (self.state.lock(), self.volume.get_time());
+        if let Some(started_at) = state.last_started_at
+            && (started_at >= required_at
+                || state.running_count > 0 && sent_at < started_at + POLL_OVERLAP_DELAY)
+        {
+            return;
+        }
+        state.running_count += 1;
+        state.last_started_at = Some(sent_at);
+        self.volume.spawn_task(&self.shutdown, self.clone().run_poll(sent_at));
+    }
+
+    async fn run_poll(self: Arc<Self>, sent_at: Duration) {
+        let policy = RetryPolicy::persist_for(Duration::ZERO);
+        let reply =
+            self.volume.get_store().with_retry_policy(policy).get(FOLLOWER_RECORD_KEY).await;
+        let mut state = self.state.lock();
+        state.running_count -= 1;
+        state.store_error = reply.as_ref().err().cloned();
+        if let Ok(object) = reply {
+            let record =
+                object.and_then(|object| Envelope::decode(FOLLOWER_RECORD_KEY, &object.body).ok());
+            state.record_reply(record, sent_at, self.volume.get_time());
+        }
+    }
+
+    /// Returns `head`, or a later one of `reader`, that includes the source's syncs before
+    /// `required_at`. Returns an older one on `evidence` of an outage of the store or the follower.
+    pub async fn wait_for_confirmation(
+        self: &Arc<Self>,
+        reader: &Reader,
+        mut head: Head,
+        required_at: Duration,
+        evidence: OutageEvidence,
+    ) -> Result<Head> {
+        let (arrived_at, mut polled_at) = (self.volume.get_time(), required_at);
+        // Counted in timer intervals, since a pause of this process is no reason to fail.
+        let mut waited = Duration::ZERO;
+        loop {
+            let manifest = head.snapshot.get_manifest();
+            let is_store_unreachable = head.confirmed_at < polled_at;
+            if is_store_unreachable
+                || self.limit_confirmation(manifest, head.confirmed_at) >= required_at
+                || self.find_outage(&head).is_some_and(|outage| outage.polled_at >= arrived_at)
+            {
+                return Ok(head);
+            }
+            self.check_wait(waited)?;
+            let now = self.volume.get_time();
+            polled_at = now.saturating_sub(WAITING_POLL_INTERVAL * 2);
+            self.start_poll(now.saturating_sub(WAITING_POLL_INTERVAL).max(arrived_at));
+            sleep(CHECK_INTERVAL).await;
+            waited += CHECK_INTERVAL;
+            let max_staleness = self.volume.get_time() - polled_at;
+            head = reader.wait_for_head_or_outage(max_staleness, evidence).await?;
+        }
+    }
+
+    fn check_wait(&self, waited: Duration) -> Result<()> {
+        let sync_timeout = self.volume.get_options().sync_timeout;
+        match self.state.lock().store_error.clone() {
+            Some(error @ StoreError::Rejected(_)) if waited > REJECTION_TIMEOUT => {
+                Err(error.into())
+            }
+            error if waited > sync_timeout => {
+                let cause = format!("the replica's follower has not caught up in {sync_timeout:?}");
+                Err(Error::Store(error.unwrap_or(StoreError::Throttled(cause))))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! The follower: keeps a replica equal to the newest sync of its source.
+//!
+//! Invariants:
+//!
+//! - Each sync of the replica has the files of one sync of the source, and names it in the same
+//!   manifest. No other record is needed to resume.
+//! - The follower is the replica's writer. Its first manifest marks the volume as a replica, so no
+//!   other writer opens it, and a [promotion](super::promote_replica) fences the follower.
+//! - Without `may_replace`, it publishes only a sync that continues from the last one. A source that
+//!   was rolled back, recreated or restored after damage stops it, and the replica keeps its commits.
+//! - A [`FollowerRecord`](pailfs_engine::format::FollowerRecord) confirms only a published version,
+//!   as of the time when the poll that found it newest in the source was sent.
+
+mod admission;
+mod changes;
+mod record;
+mod status;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use pailfs_engine::format::{Manifest, Replication};
+use pailfs_engine::{
+    Error, Head, Options, Reader, ReplicaTakeover, Result, Snapshot, Volume, Writer,
+};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use self::admission::{Admission, refuse_replica_source};
+use self::changes::publish_changes;
+use self::record::RecordWriter;
+use self::status::{FollowerProgress, Interruption};
+pub use self::status::{FollowerState, FollowerStatus};
+use super::copy::{check_continuation, list_source_versions};
+use super::promotion::skip_to_later_series;
+use super::replace::ReplacedVersion;
+
+/// The shortest time from one poll of the source to the next.
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// That time once the source has had no sync for [`IDLE_TIMEOUT`].
+const IDLE_POLL_PERIOD: Duration = Duration::from_millis(500);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The delay before the volumes are opened again after an outage.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a session that an outage has ended may take to release its leases.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a follower may do to its target. Each permission ends with the first published sync.
+#[derive(Debug, Clone, Default)]
+pub struct FollowOptions {
+    /// Allows the loss of files and commits that only the target has.
+    pub may_replace: bool,
+    /// The version of the one promotion from this source that `may_replace` may undo.
+    pub undone_promotion: Option<u64>,
+    /// Whether a target that is new to this source, or is replaced, is read to find its damage.
+    pub verifies_target: bool,
+    /// Whether a running writer of the target is fenced instead of refusing.
+    pub fences_writer: bool,
+}
+
+/// The handles of one attempt to follow, which stay open until an error or [`Follower::close`].
+#[derive(Default)]
+struct Session {
+    reader: Option<Arc<Reader>>,
+    records: Option<Arc<RecordWriter>>,
+}
+
+/// Follows one source into one target.
+pub struct Follower {
+    source: Arc<Volume>,
+    target: Arc<Volume>,
+    options: Mutex<FollowOptions>,
+    session: Mutex<Session>,
+    progress: Mutex<FollowerProgress>,
+}
+
+impl Follower {
+    /// Returns `options` with the settings for a replica of `source`, whose manifest is `manifest`.
+    pub fn build_target_options(
+        source: &Volume,
+        source_url: &str,
+        manifest: &Manifest,
+        options: Options,
+    ) -> Result<Options> {
+        let (source_url, source_versions) =
+            (source_url.to_owned(), list_source_versions(manifest)?);
+        let platform = source.get_store().get_platform().clone();
+        let mark_replica = move |target: &mut Manifest| {
+            // The versions that the volume has had as an ordinary one must not come back.
+            if target.get_replica_state().is_none() {
+                skip_to_later_series(target, &source_versions, &*platform);
+            }
+            if target.previous_writers.is_empty() {
+                target.sync_version = target.version;
+            }
+            let (source_url, commit) = (source_url.clone(), target.get_source_commit().cloned());
+            target.replication = Some(Replication { source_url, commit, promotion_version: None });
+        };
+        Ok(Options {
+            // A restart then finds the changes by comparing the two indexes.
+            new_volume_hash_seed: Some(manifest.hash_seed),
+            replica_takeover: Some(ReplicaTakeover(Arc::new(mark_replica))),
+            ..options
+        })
+    }
+
+    /// Sends no request. `target` must have a result of [`Follower::build_target_options`].
+    pub fn new(source: Arc<Volume>, target: Arc<Volume>, options: FollowOptions) -> Self {
+        let (session, progress) = (Mutex::default(), Mutex::default());
+        Self { source, target, options: Mutex::new(options), session, progress }
+    }
+
+    /// Returns the state and the lag. Sends no request.
+    pub fn get_status(&self) -> FollowerStatus {
+        let target_error = self.target.get_store().get_last_error();
+        self.progress.lock().build_status(self.source.get_time(), target_error)
+    }
+
+    /// Follows the source through outages of any duration, and returns the first permanent error.
+    pub async fn run(&self) -> Error {
+        loop {
+            let Err(error) = Box::pin(self.run_session()).await;
+            if !self.is_retryable(&error) {
+                return error;
+            }
+            tracing::warn!(%error, "the replication is interrupted, and will resume");
+            self.progress.lock().interruption = Some(Interruption::Failure(error.to_string()));
+            if let Some(records) = &self.session.lock().records {
+                records.writer.fail(Error::Closed);
+            }
+            timeout(RELEASE_TIMEOUT, self.close()).await.unwrap_or(());
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Tells the replica's readers that the follower has stopped, and releases both leases.
+    pub async fn close(&self) {
+        let Session { reader, records } = std::mem::take(&mut *self.session.lock());
+        let close_writer = async {
+            let Some(records) = records else { return };
+            if records.writer.check_failure().is_ok() {
+                self.progress.lock().interruption = Some(Interruption::Stop);
+                // Without this record, readers notice the silence.
+                drop(records.store_record(&self.progress).await);
+            }
+            records.writer.close().await;
+        };
+        let close_reader = async {
+            if let Some(reader) = reader {
+                reader.close().await;
+            }
+        };
+        join(Box::pin(close_writer), close_reader).await;
+    }
+
+    /// A refusal is permanent only before the first sync, since credentials that have worked usually
+    /// come back.
+    fn is_retryable(&self, error: &Error) -> bool {
+        let is_refusal = matches!(error, Error::Store(_) | Error::LeaseRejected(_));
+        let is_expiry = matches!(
+            error,
+            Error::LeaseExpired | Error::LeaseNotRenewed(_) | Error::ProtectionEnded
+        );
+        error.is_outage() || is_expiry || (is_refusal && self.progress.lock().version.is_some())
+    }
+
+    async fn run_session(&self) -> Result<Infallible> {
+        let reader = Arc::new(Reader::open_if(&self.source, refuse_replica_source).await?);
+        self.session.lock().reader = Some(reader.clone());
+        let writer = Box::pin(self.open_target(reader.get_head().snapshot)).await?;
+        let records = Arc::new(RecordWriter::new(writer));
+        self.session.lock().records = Some(records.clone());
+        self.progress.lock().confirmation = None;
+        tokio::select! {
+            biased;
+            error = records.writer.wait_for_failure() => Err(error),
+            result = Box::pin(self.copy_syncs(&reader, &records.writer)) => result,
+            result = self.poll_source(&reader) => result,
+            result = records.store_periodically(&self.progress, &reader) => result,
+        }
+    }
+
+    async fn open_target(&self, snapshot: Snapshot) -> Result<Writer> {
+        self.source.check_readable_references(snapshot.get_manifest()).await?;
+        let options = self.options.lock().clone();
+        let admission = Admission::prepare(snapshot, &self.target, &options).await?;
+        let check_target = |manifest: &Manifest| admission.check_target(manifest);
+        let opened = match options.fences_writer {
+            true => Writer::open_if(&self.target, check_target).await,
+            false => Writer::open_if_idle(&self.target, check_target).await,
+        };
+        if opened.is_err() {
+            drop(self.target.get_store().wait_for_probe_deletes().await);
+        }
+        opened
+    }
+
+    /// Polls much more often than a reader does, also while a sync is being copied.
+    async fn poll_source(&self, reader: &Reader) -> Result<Infallible> {
+        loop {
+            let started_at = self.source.get_time();
+            reader.record_activity();
+            match reader.wait_for_head(Duration::ZERO).await {
+                Ok(head) => self.progress.lock().record_source_head(&head),
+                Err(error) if self.is_retryable(&error) => sleep(RETRY_DELAY).await,
+                Err(error) => return Err(error),
+            }
+            let is_idle = self.source.get_commit_age() > IDLE_TIMEOUT;
+            let period = if is_idle { IDLE_POLL_PERIOD } else { POLL_PERIOD };
+            sleep((started_at + period).saturating_sub(self.source.get_time())).await;
+        }
+    }
+
+    /// Publishes each newer sync of `reader`, and skips those that are superseded meanwhile.
+    async fn copy_syncs(&self, reader: &Reader, writer: &Writer) -> Result<Infallible> {
+        writer.restore_newest_settings().await?;
+        // The replaced files stay in the history.
+        writer.store_restore_point().await?;
+        let (mut heads, opened_at) = (reader.subscribe(), self.source.get_time());
+        // An earlier follower can have copied a later sync than the first head has.
+        let mut previous: Option<Snapshot> = None;
+        loop {
+            let head = heads.borrow_and_update().clone();
+            if head.confirmed_at >= opened_at {
+                let copy = Box::pin(self.copy_sync(&head, previous.as_ref(), writer)).await;
+                copy.map_err(|error| attribute_to_expiry(error, &head, previous.as_ref()))?;
+                self.progress.lock().record_copy(&head, writer.get_snapshot().get_manifest());
+                *self.options.lock() = FollowOptions::default();
+                // Replacing the snapshot also lets the source's lease advance.
+                previous = Some(head.snapshot);
+            }
+            heads.changed().await.map_err(|_| Error::Closed)?;
+        }
+    }
+
+    /// Makes the replica equal to `head`. It has the files of `previous`, if that is given.
+    async fn copy_sync(
+        &self,
+        Head { snapshot, .. }: &Head,
+        previous: Option<&Snapshot>,
+        writer: &Writer,
+    ) -> Result<()> {
+        let (source, target) = (snapshot.get_manifest(), writer.get_snapshot());
+        refuse_replica_source(source)?;
+        let commit = target.get_manifest().get_source_commit();
+        let commit = commit.filter(|commit| commit.source_id == source.volume_id.0);
+        let FollowOptions { may_replace, verifies_target, .. } = *self.options.lock();
+        if let Some(commit) = commit.filter(|_| !may_replace) {
+            // One writer's syncs continue each other, unless its first one is a restore.
+            if previous.is_none_or(|old| old.get_manifest().find_author() != source.find_author()) {
+                check_continuation(snapshot, &commit.origin, &commit.location_digest).await?;
+            }
+            if commit.version == source.sync_version.0 {
+                return Ok(());
+            }
+        }
+        let current = match commit.is_none() || may_replace {
+            true => ReplacedVersion::find_damage(target, verifies_target).await?,
+            false => ReplacedVersion::assume_intact(target),
+        };
+        let previous = previous.filter(|previous| previous.check_lease().is_ok());
+        publish_changes(snapshot, previous, writer, &current, &self.progress).await
+    }
+}
+
+/// Reports the end of a lease on the source instead of the damage that collected objects resemble.
+fn attribute_to_expiry(error: Error, head: &Head, previous: Option<&Snapshot>) -> Error {
+    let mut snapshots = previous.into_iter().chain([&head.snapshot]);
+    match (&error, snapshots.find_map(|snapshot| snapshot.check_lease().err())) {
+        (Error::Corrupt { .. }, Some(expiry)) => expiry,
+        _ => error,
+    }
+}

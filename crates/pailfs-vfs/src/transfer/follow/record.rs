@@ -1,0 +1,79 @@
+//! Storing the follower's record, from which the replica's readers derive their staleness.
+//!
+//! Each PUT is conditional, so the records of one follower land in the order of their sequence
+//! numbers, and a fenced follower never replaces a record of its successor.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use pailfs_engine::format::{Envelope, FollowerRecord};
+use pailfs_engine::{FOLLOWER_RECORD_KEY, Reader, Result, Writer};
+use pailfs_store::{Condition, PutOutcome, RetryPolicy};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::status::FollowerProgress;
+
+/// Some stores accept only one write a second to a key.
+const RECORD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The replica's writer, and the state of its records.
+pub(super) struct RecordWriter {
+    pub writer: Writer,
+    /// The last record that was sent, with the last acknowledgement, and the condition of the next.
+    state: Mutex<(FollowerRecord, Condition)>,
+}
+
+impl RecordWriter {
+    pub fn new(writer: Writer) -> Self {
+        let writer_id = writer.get_snapshot().get_manifest().writer_id.0;
+        let record = FollowerRecord { writer_id, ..FollowerRecord::default() };
+        Self { writer, state: Mutex::new((record, Condition::IfAbsent)) }
+    }
+
+    pub async fn store_periodically(
+        &self,
+        progress: &Mutex<FollowerProgress>,
+        source: &Reader,
+    ) -> Result<Infallible> {
+        let source_volume = source.get_head().snapshot.get_volume().clone();
+        loop {
+            let source_error = (!source.is_store_reachable())
+                .then(|| source_volume.get_store().get_last_error().unwrap_or_default());
+            progress.lock().update_interruption(source_volume.get_time(), source_error);
+            self.store_record(progress).await?;
+            sleep(RECORD_INTERVAL).await;
+        }
+    }
+
+    /// Stores the current `progress`. Waits through an outage up to the sync timeout.
+    pub async fn store_record(&self, progress: &Mutex<FollowerProgress>) -> Result<()> {
+        let volume = self.writer.get_snapshot().get_volume().clone();
+        let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
+        let store = volume.get_store().with_retry_policy(policy);
+        loop {
+            let (body, condition) = {
+                let (record, condition) = &mut *self.state.lock();
+                record.sequence += 1;
+                progress.lock().fill_record(record);
+                record.created_at = volume.get_time().as_nanos() as u64;
+                (record.encode(), condition.clone())
+            };
+            match store.put_if(FOLLOWER_RECORD_KEY, body, condition).await? {
+                PutOutcome::Applied(etag) => {
+                    let ((record, condition), now) = (&mut *self.state.lock(), volume.get_time());
+                    (record.stored_sequence, record.stored_at) =
+                        (record.sequence, now.as_nanos() as u64);
+                    *condition = Condition::IfMatch(etag);
+                    progress.lock().stored_record = Some((now, record.interruption.is_some()));
+                    return Ok(());
+                }
+                PutOutcome::Superseded(other) => {
+                    // Unless this writer is fenced, `other` is no record of a later one.
+                    self.writer.confirm_ownership().await?;
+                    self.state.lock().1 = Condition::from_object(other);
+                }
+            }
+        }
+    }
+}
