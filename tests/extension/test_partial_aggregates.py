@@ -208,6 +208,24 @@ def test_similar_queries_share_no_wrong_partial(reader, writer, template):
     assert reused_count > 0
 
 
+def test_top_n_whose_bound_precedes_the_scan_leaves_no_partial_incomplete(reader, writer):
+    """With one thread, the rows of the union's first input give the top-N its bound."""
+    reader.execute("SET threads = 1")
+    query = """SELECT day, total FROM (SELECT shop + {} AS day, 0::HUGEINT AS total FROM shops
+        UNION ALL SELECT day, sum(amount) FROM sales GROUP BY ALL) ORDER BY day, total LIMIT 20"""
+    for first_day in [90, 90, 90, 1000]:
+        reused_count, _ = compare_answer(reader, writer, query.format(first_day))
+    assert reused_count > 0
+
+
+def test_range_of_floating_point_values_is_no_window(reader, writer):
+    writer.execute("""CREATE TABLE readings AS SELECT amount,
+        if(id % 5000 = 0, 'nan'::DOUBLE, id) AS level FROM sales; CHECKPOINT""")
+    query = "SELECT count(*), sum(amount) FROM readings WHERE level < {}"
+    record_partials(reader, writer, query.format(300_000))
+    assert compare_answer(reader, writer, query.format(310_000))[0] == 0
+
+
 def test_window_that_rejects_null_is_in_the_key(reader, writer):
     query = "SELECT sum(time), count(*) FROM sales"
     record_partials(reader, writer, query + " WHERE time > 5000")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from e2e.support import wait_until
 from extension.attachments import (  # noqa: F401
     create_attach_function,
     fetch_row,
@@ -87,3 +88,16 @@ def test_block_with_other_content_after_two_checkpoints_is_not_shared(reader, it
     commit_and_compare(reader, items_writer, f"CREATE TABLE items AS {build_rows(7)}; CHECKPOINT")
     assert list_blocks(items_writer) & old_blocks
     assert fetch_row(old_transaction, SUM_ITEMS) == expected_sum
+
+
+def test_buffer_that_no_query_uses_ends_with_its_checkpoint(reader, items_writer):
+    """A replica of the first checkpoint can remain for a while, and passes its buffers on."""
+
+    def count_new_imports():
+        before = count_shared_buffers(reader)
+        items_writer.execute("INSERT INTO log VALUES (1); CHECKPOINT")
+        wait_for_writer(reader, items_writer)
+        return count_shared_buffers(reader) - before
+
+    assert count_new_imports() > 0
+    wait_until(lambda: count_new_imports() == 0)

@@ -9,13 +9,14 @@
 #include "duckdb/storage/block_manager.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/metadata/metadata_manager.hpp"
+#include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "patches/string_bounds.hpp"
 #include "replay/row_group_loading.hpp"
 #include "replay/row_replay.hpp"
-#include "reuse/reuse_cache.hpp"
+#include "reuse/vector_keys.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/metadata_blocks.hpp"
 #include "tuning/replica_schema.hpp"
@@ -229,9 +230,27 @@ uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
 	return RunReplay(replica, [&] { WriteAheadLog::Replay(QueryContext(), storage, storage.GetWALPath()); });
 }
 
+// Only the background thread, which calls this, changes `replicas`.
+optional_ptr<AttachedDatabase> ReplicaPool::FindPredecessor(const Replica &replica) const {
+	auto get_position = [](AttachedDatabase &database) {
+		auto &blocks = database.GetStorageManager().GetBlockManager().Cast<SingleFileBlockManager>();
+		return std::pair(blocks.GetCheckpointIteration(), database.GetStorageManager().GetWALSize());
+	};
+	optional_ptr<AttachedDatabase> newest;
+	for (auto &[id, other] : replicas) {
+		if (&other != &replica && (!newest || get_position(*other.database) > get_position(*newest))) {
+			newest = other.database.get();
+		}
+	}
+	return newest && get_position(*newest).first < get_position(*replica.database).first ? newest : nullptr;
+}
+
 void ReplicaPool::WarmUpReplica(uint64_t id, const WarmUp &warm_up) const {
 	auto &replica = GetReplica(id);
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
+	if (auto source = FindPredecessor(replica)) {
+		InheritVectorKeys(*source, *replica.database, warm_up);
+	}
 	UnloadMetadataBlocks(*replica.database);
 }
 

@@ -73,6 +73,8 @@ protected:
 private:
 	template <class FUNCTION>
 	uint64_t RunReplay(Replica &replica, FUNCTION replay) const;
+	// Returns the newest other replica, if `replica` is the first one with a later checkpoint.
+	optional_ptr<AttachedDatabase> FindPredecessor(const Replica &replica) const;
 
 	DatabaseInstance &instance;
 	weak_ptr<DatabaseInstance> weak_instance;

@@ -5,6 +5,7 @@
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/execution/partition_info.hpp"
+#include "duckdb/main/query_profiler.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "reuse/equality_reader.hpp"
 #include "tuning/lookup_prefetch.hpp"
@@ -26,7 +27,7 @@ struct WrappedScan : GlobalTableFunctionState {
 
 	idx_t MaxThreads() const override {
 		auto thread_count = MinValue(zones.stock_state->MaxThreads(), zones.max_thread_count);
-		return equality ? MinValue(thread_count, equality->GetThreadLimit()) : thread_count;
+		return equality && !zones.ranges ? MinValue(thread_count, equality->GetThreadLimit()) : thread_count;
 	}
 
 	const LookupPrefetch lookup;
@@ -83,6 +84,10 @@ void RunStockScan(ClientContext &context, TableFunctionInput &input, DataChunk &
 }
 
 void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
+	if (auto &ranges = input.global_state->Cast<WrappedScan>().zones.ranges;
+	    ranges && ranges->ReadChunk(input.local_state.get(), output)) {
+		return;
+	}
 	auto local_scan = FindEqualityScan(*input.global_state, *input.local_state);
 	if (!local_scan) {
 		return RunStockScan(context, input, output);
@@ -139,6 +144,9 @@ void WrapScan(BoundTableFunction &function, bool is_drained) {
 		}
 		if (local_scan) {
 			local_scan->reader.AddMetrics(input.operator_metrics);
+		}
+		if (auto &ranges = input.global_state->Cast<WrappedScan>().zones.ranges) {
+			input.operator_metrics.rows_scanned += ranges->CountScannedRows(input.local_state.get());
 		}
 	};
 }

@@ -126,11 +126,11 @@ struct FinishedRows : GlobalSourceState {
 	rust::Slice<const uint8_t> unread_bytes;
 };
 
-// Aggregates the rows of one unit at a time.
-class UnitAggregator : public OperatorState {
+// Aggregates the rows of one slice at a time.
+class SliceAggregator : public OperatorState {
 public:
-	UnitAggregator(ClientContext &context, const PartialQuery &query, const vector<LogicalType> &input_types,
-	               AggregationState &shared)
+	SliceAggregator(ClientContext &context, const PartialQuery &query, const vector<LogicalType> &input_types,
+	                AggregationState &shared)
 	    : context(context), query(query), input_types(input_types), shared(shared),
 	      max_table_bytes(BufferManager::GetBufferManager(context).GetMaxMemory() / MEMORY_DIVISOR /
 		                  context.db->NumberOfThreads()) {
@@ -151,21 +151,21 @@ public:
 	}
 
 	void AddChunk(DataChunk &chunk) {
-		if (IsInUnit(chunk.data.back())) {
+		if (IsInSlice(chunk.data.back())) {
 			AddRows(chunk);
 			return;
 		}
 		auto row_ids = chunk.data.back().Values<row_t>();
-		auto is_in_unit = [&](idx_t row) {
-			return uint64_t(row_ids[row].GetValue()) - unit.first_row < unit.end_row - unit.first_row;
+		auto is_in_slice = [&](idx_t row) {
+			return uint64_t(row_ids[row].GetValue()) - slice.first_row < slice.end_row - slice.first_row;
 		};
-		// An operator that buffers small chunks can join rows of several units.
+		// An operator that buffers small chunks can join rows of several slices.
 		for (idx_t start = 0, end = 0; start < chunk.size(); start = end) {
-			if (!is_in_unit(start)) {
-				FlushUnit();
-				unit = (*query.execution)->find_unit(uint64_t(row_ids[start].GetValue()));
+			if (!is_in_slice(start)) {
+				FlushSlice();
+				slice = (*query.execution)->find_slice(uint64_t(row_ids[start].GetValue()));
 			}
-			while (end < chunk.size() && is_in_unit(end)) {
+			while (end < chunk.size() && is_in_slice(end)) {
 				end++;
 			}
 			if (end == start) {
@@ -183,14 +183,14 @@ public:
 		}
 	}
 
-	void FlushUnit() {
+	void FlushSlice() {
 		if (input_count == 0) {
 			return;
 		}
 		auto group_count = aggregator->CountGroups();
 		bytes.clear();
 		aggregator->TakeRows(bytes);
-		if (!(*query.execution)->add_rows(unit.index, GetSlice(bytes), std::exchange(input_count, 0), group_count)) {
+		if (!(*query.execution)->add_rows(slice, GetSlice(bytes), std::exchange(input_count, 0), group_count)) {
 			overflow += bytes;
 		}
 		shared.unflushed_count--;
@@ -198,11 +198,11 @@ public:
 
 private:
 	// A fast check for the two kinds of vector that a scan returns. False for any other.
-	bool IsInUnit(const Vector &row_ids) const {
+	bool IsInSlice(const Vector &row_ids) const {
 		// Negative if a row id is outside.
 		int64_t distances = 0;
 		auto add_row_id = [&](int64_t id) {
-			distances |= (id - int64_t(unit.first_row)) | (int64_t(unit.end_row) - 1 - id);
+			distances |= (id - int64_t(slice.first_row)) | (int64_t(slice.end_row) - 1 - id);
 		};
 		if (row_ids.GetVectorType() == VectorType::SEQUENCE_VECTOR) {
 			int64_t start = 0;
@@ -228,11 +228,11 @@ private:
 		}
 		input_count += rows.size();
 		if (aggregator->CountRowBytes() > max_table_bytes) {
-			FlushUnit();
+			FlushSlice();
 			// An emptied table keeps some of its memory.
 			aggregator.reset();
 		} else if (aggregator->CountGroups() >= MAX_GROUP_COUNT) {
-			FlushUnit();
+			FlushSlice();
 		}
 	}
 
@@ -242,7 +242,7 @@ private:
 	AggregationState &shared;
 	const idx_t max_table_bytes;
 	unique_ptr<PartialAggregator> aggregator;
-	UnitRows unit {};
+	IndexedRows slice {};
 	idx_t input_count = 0;
 	string bytes;
 	// The rows that exceed the execution's budget.
@@ -265,6 +265,7 @@ struct PhysicalPartialAggregate : PhysicalPartialOperator {
 		if (auto &execution = query->execution) {
 			parameters["Reused Row Groups"] = to_string((*execution)->count_reused());
 			parameters["Scanned Row Groups"] = to_string((*execution)->count_scanned());
+			parameters["Scanned Rows"] = to_string((*execution)->count_scanned_rows());
 		}
 		return parameters;
 	}
@@ -293,18 +294,18 @@ struct PhysicalPartialAggregate : PhysicalPartialOperator {
 		auto &shared = op_state->Cast<AggregationState>();
 		lock_guard<mutex> guard(shared.execution_lock);
 		query->EnsureExecution(context.client);
-		return make_uniq<UnitAggregator>(context.client, *query, children[0].get().types, shared);
+		return make_uniq<SliceAggregator>(context.client, *query, children[0].get().types, shared);
 	}
 	OperatorResultType Execute(ExecutionContext &, DataChunk &input, DataChunk &chunk, GlobalOperatorState &,
 	                           OperatorState &state) const override {
-		auto &aggregator = state.Cast<UnitAggregator>();
+		auto &aggregator = state.Cast<SliceAggregator>();
 		auto has_more_rows = aggregator.StreamOverflow(chunk, [&] { aggregator.AddChunk(input); });
 		return has_more_rows ? OperatorResultType::HAVE_MORE_OUTPUT : OperatorResultType::NEED_MORE_INPUT;
 	}
 	OperatorFinalizeResultType FinalExecute(ExecutionContext &, DataChunk &chunk, GlobalOperatorState &,
 	                                        OperatorState &state) const override {
-		auto &aggregator = state.Cast<UnitAggregator>();
-		auto has_more_rows = aggregator.StreamOverflow(chunk, [&] { aggregator.FlushUnit(); });
+		auto &aggregator = state.Cast<SliceAggregator>();
+		auto has_more_rows = aggregator.StreamOverflow(chunk, [&] { aggregator.FlushSlice(); });
 		return has_more_rows ? OperatorFinalizeResultType::HAVE_MORE_OUTPUT : OperatorFinalizeResultType::FINISHED;
 	}
 	unique_ptr<GlobalSourceState> GetGlobalSourceState(ClientContext &) const override {

@@ -7,7 +7,8 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
-#include "reuse/content_keys.hpp"
+#include "reuse/vector_bounds.hpp"
+#include "reuse/vector_keys.hpp"
 #include "tuning/zone_filters.hpp"
 
 namespace pailfs {
@@ -90,8 +91,8 @@ private:
 class ScannedTable : public PartialSource, public ErrorKeeper {
 public:
 	ScannedTable(ClientContext &context, TableFunctionInitInput &input, ZoneReader &reader,
-	             const vector<RangeFilter> &windows)
-	    : context(context), reader(reader), filters(context, reader, input), windows(windows),
+	             const vector<RangeFilter> &windows, const ReuseCache &cache)
+	    : context(context), reader(reader), filters(context, reader, input), windows(windows), cache(cache),
 	      content_keys(ContentKeys::FindKeys(reader.collection.GetAttached())),
 	      transaction(DuckTransaction::Get(context, reader.collection.GetAttached())) {
 	}
@@ -111,6 +112,22 @@ public:
 			return reader.GetNode(index).GetNode().GetStatistics(column);
 		};
 		return Run([&] { return CheckWindows(undecided, find_statistics); });
+	}
+	void CheckVectors(uint64_t index, rust::Slice<const ReuseKey> keys,
+	                  rust::Slice<VectorVerdict> verdicts) const override {
+		Run([&] {
+			auto undecided = verdicts[0].windows;
+			for (idx_t window = 0; window < windows.size(); window++) {
+				auto &filter = windows[window];
+				auto bounds = undecided >> window & 1
+				                  ? VectorBounds::FindBounds(context, cache, reader.GetNode(index).GetNode(),
+				                                             filter.column, keys.at(filter.position))
+				                  : nullptr;
+				if (bounds) {
+					CheckVectorRange(window, *bounds, verdicts, 0, verdicts.size());
+				}
+			}
+		});
 	}
 	rust::Vec<uint64_t> ListRowGroups(size_t zone, bool is_edge) const override {
 		return Run([&] {
@@ -143,16 +160,18 @@ public:
 			end_row = first_row + node.GetNode().count;
 		});
 	}
-	bool ReadKey(uint64_t index, size_t column, ReuseKey &key) const override {
+	bool ReadKeys(uint64_t index, size_t column, ColumnKeys &keys) const override {
 		return Run([&] {
 			auto &row_group = reader.GetNode(index).GetNode();
 			if (column == get_deletes_column(reader.zones)) {
-				key = DigestVisibleRows(row_group);
+				keys.exceptions = DigestVisibleRows(row_group);
 				return true;
 			}
-			auto content = content_keys ? content_keys->FindKey(row_group, column) : std::nullopt;
-			key = content ? content->key : key;
-			return content.has_value();
+			auto stored_keys = content_keys ? FindStoredKeys(*content_keys, cache, row_group, column) : std::nullopt;
+			if (stored_keys) {
+				keys = std::move(*stored_keys);
+			}
+			return stored_keys.has_value();
 		});
 	}
 
@@ -171,35 +190,50 @@ private:
 		return true;
 	}
 
-	// The result is the same before and after a checkpoint has stored the deletes.
-	ReuseKey DigestVisibleRows(RowGroup &row_group) const {
+	// Bisects the vectors from `first` to before `end` until `bounds` decide the window.
+	void CheckVectorRange(idx_t window, const VectorBounds &bounds, rust::Slice<VectorVerdict> verdicts, idx_t first,
+	                      idx_t end) const {
+		auto &type = reader.collection.GetTypes()[windows[window].column.GetPrimaryIndex()];
+		auto verdict = windows[window].CheckStatistics(context, bounds.MergeVectors(type, first, end));
+		if (verdict != Verdict::UNDECIDED) {
+			for (auto index = first; index < end; index++) {
+				verdicts[index].can_match &= verdict == Verdict::ALL_ROWS_PASS;
+				verdicts[index].windows &= ~(uint64_t(1) << window);
+			}
+		} else if (end - first > 1) {
+			CheckVectorRange(window, bounds, verdicts, first, (first + end) / 2);
+			CheckVectorRange(window, bounds, verdicts, (first + end) / 2, end);
+		}
+	}
+
+	// Returns a key for each vector with deletes. It is the same before and after a checkpoint has stored them.
+	rust::Vec<VectorKey> DigestVisibleRows(RowGroup &row_group) const {
+		rust::Vec<VectorKey> keys;
 		idx_t row_count = row_group.count;
 		if (row_group.GetVisibleRowCount(transaction) == row_count) {
-			return {0, row_count};
+			return keys;
 		}
-		KeyWriter key;
-		key.WriteNumber(row_count);
-		for (idx_t start = 0; start < row_count; start += STANDARD_VECTOR_SIZE) {
-			auto size = MinValue<idx_t>(STANDARD_VECTOR_SIZE, row_count - start);
-			auto count = row_group.GetSelVector(ScanOptions(transaction), start / STANDARD_VECTOR_SIZE, visible, size);
+		for (idx_t vector = 0; vector * STANDARD_VECTOR_SIZE < row_count; vector++) {
+			auto size = MinValue<idx_t>(STANDARD_VECTOR_SIZE, row_count - vector * STANDARD_VECTOR_SIZE);
+			auto count = row_group.GetSelVector(ScanOptions(transaction), vector, visible, size);
 			if (count == size) {
 				continue;
 			}
-			key.WriteNumber(start);
-			string mask(STANDARD_VECTOR_SIZE / 8, '\0');
+			std::array<uint8_t, STANDARD_VECTOR_SIZE / 8> mask {};
 			for (idx_t index = 0; index < count; index++) {
 				auto row = visible.get_index(index);
-				mask[row / 8] = char(mask[row / 8] | 1 << row % 8);
+				mask[row / 8] |= 1 << row % 8;
 			}
-			key.WriteText(mask);
+			keys.push_back({vector, compute_reuse_key({mask.data(), mask.size()})});
 		}
-		return key.ComputeKey();
+		return keys;
 	}
 
 	ClientContext &context;
 	ZoneReader &reader;
 	mutable ZoneFilters filters;
 	const vector<RangeFilter> &windows;
+	const ReuseCache &cache;
 	const std::optional<ContentKeys> content_keys;
 	const TransactionData transaction;
 	mutable SelectionVector visible {STANDARD_VECTOR_SIZE};
@@ -252,8 +286,8 @@ ReuseKey PartialQuery::SeparateWindows(ClientContext &context, ZoneReader &reade
 	return key.ComputeKey();
 }
 
-std::optional<vector<idx_t>> PartialQuery::SelectRowGroups(ClientContext &context, TableFunctionInitInput &input,
-                                                           ZoneReader &reader) {
+std::optional<vector<ScanRange>> PartialQuery::SelectRanges(ClientContext &context, TableFunctionInitInput &input,
+                                                            ZoneReader &reader) {
 	KeyWriter key;
 	key.WriteKey(fragment_key);
 	key.WriteSettings(context);
@@ -277,17 +311,22 @@ std::optional<vector<idx_t>> PartialQuery::SelectRowGroups(ClientContext &contex
 	}
 	key.WriteKey(query_key);
 	CacheStore store(context, *this);
-	ScannedTable table(context, input, reader, windows);
+	ScannedTable table(context, input, reader, windows, store.cache);
 	PartialRequest request {query_key, store.cache.CountRequest(key.ComputeKey()) > 1,
 	                        GetReuseLimit(*context.db) / BUDGET_DIVISOR};
-	auto selection = select_partials(request, {columns.data(), columns.size()},
-	                                 {window_keys.data(), window_keys.size()}, reader.zones, table, store);
+	auto selection =
+	    select_partials(request, {columns.data(), columns.size()}, {window_keys.data(), window_keys.size()},
+		                reader.zones, table, store, *admission->state);
 	table.RethrowError();
 	store.cache.RecordHits(selection->count_reused());
 	store.cache.RecordMisses(selection->count_scanned());
-	auto indexes = selection->list_row_groups();
+	vector<ScanRange> ranges;
+	for (auto &[index, first_row, end_row] : selection->list_ranges()) {
+		auto &node = reader.GetNode(index);
+		ranges.push_back({node, {first_row - node.GetRowStart(), end_row - node.GetRowStart()}});
+	}
 	execution = make_uniq<rust::Box<PartialExecution>>(std::move(selection));
-	return vector<idx_t>(indexes.begin(), indexes.end());
+	return ranges;
 }
 
 void PartialQuery::EnsureExecution(ClientContext &context) {

@@ -50,8 +50,8 @@ public:
 	static ReuseKey SeparateWindows(ClientContext &context, ZoneReader &reader, bool may_read, ReuseKey base_key,
 	                                const vector<RangeFilter> &filters, vector<RangeFilter> &windows);
 
-	std::optional<vector<idx_t>> SelectRowGroups(ClientContext &context, TableFunctionInitInput &input,
-	                                             ZoneReader &reader) override;
+	std::optional<vector<ScanRange>> SelectRanges(ClientContext &context, TableFunctionInitInput &input,
+	                                              ZoneReader &reader) override;
 	// Gives the execution one unit with all rows, unless the scan has selected row groups.
 	void EnsureExecution(ClientContext &context);
 	// Records the new partials, and returns all rows except those that `execution` has refused.

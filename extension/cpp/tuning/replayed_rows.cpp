@@ -36,7 +36,8 @@ void RecordNewValues(const TableZones &zones, idx_t row_group, UpdateInfo &updat
 			description.WriteData(newest.GetValues() + idx_t(row - rows) * size, size);
 		}
 	}
-	record_row_change(zones, row_group, update.column_index, {description.GetData(), description.GetPosition()});
+	record_row_change(zones, row_group, update.vector_index, update.column_index,
+	                  {description.GetData(), description.GetPosition()});
 }
 
 void RecordDeletedRows(const TableZones &zones, idx_t row_group, DeleteInfo &deletion) {
@@ -46,7 +47,8 @@ void RecordDeletedRows(const TableZones &zones, idx_t row_group, DeleteInfo &del
 	if (!deletion.is_consecutive) {
 		description.WriteData(const_data_ptr_cast(deletion.GetRows()), deletion.count * sizeof(uint16_t));
 	}
-	record_row_change(zones, row_group, get_deletes_column(zones), {description.GetData(), description.GetPosition()});
+	record_row_change(zones, row_group, deletion.vector_idx, get_deletes_column(zones),
+	                  {description.GetData(), description.GetPosition()});
 }
 
 } // namespace pailfs

@@ -28,6 +28,7 @@ void ReplicaZones::LoadTables(AttachedDatabase &database) {
 	auto checkpoint = cache->open_checkpoint(**directory, blocks.GetCheckpointIteration());
 	auto block_bytes = NumericCast<uint32_t>(blocks.GetBlockAllocSize());
 	if (auto keys = get_checkpoint_keys(*checkpoint, block_bytes); keys->is_available()) {
+		keys->preload_digests(blocks.TotalBlocks(), **directory);
 		replica->identities.checkpoint = std::move(keys);
 	}
 	MetadataStream stream(blocks);

@@ -225,13 +225,23 @@ ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input,
 	}
 	ZoneReader reader(*zones, *scan.collection);
 	auto selector = FindSelector(input);
-	if (auto indexes = selector ? selector->SelectRowGroups(context, input, reader) : std::nullopt) {
+	if (auto selection = selector ? selector->SelectRanges(context, input, reader) : std::nullopt) {
 		row_groups = make_shared_ptr<RowGroupSegmentTree>(*scan.collection, 0);
-		for (auto index : *indexes) {
-			auto &node = reader.GetNode(index);
-			row_groups->AppendSegment(node.ReferenceNode(), node.GetRowStart());
+		vector<ScanRange> parts;
+		for (auto &range : *selection) {
+			auto &node = range.node.get();
+			if (range.rows.end - range.rows.start == node.GetNode().count) {
+				row_groups->AppendSegment(node.ReferenceNode(), node.GetRowStart());
+			} else {
+				parts.push_back(range);
+			}
 		}
-		max_thread_count = MaxValue<idx_t>(indexes->size(), 1);
+		max_thread_count = selection->size() - parts.size();
+		if (!parts.empty()) {
+			ranges = make_uniq<RangeScan>(context, input, *scan.collection, std::move(parts));
+			max_thread_count += ranges->CountUsefulThreads();
+		}
+		max_thread_count = MaxValue<idx_t>(max_thread_count, 1);
 	} else {
 		row_groups = make_shared_ptr<PrunedTree>(context, *zones, input, scan);
 	}

@@ -24,6 +24,7 @@ pub(crate) mod ffi {
         type CheckpointKeys;
         fn get_checkpoint_keys(zones: &CheckpointZones, block_bytes: u32) -> Box<CheckpointKeys>;
         fn is_available(&self) -> bool;
+        fn preload_digests(&self, block_count: u64, files: &Directory);
         fn find_key(&self, pointer: [u64; 3]) -> OptionalKey;
         fn add_column(
             &self,

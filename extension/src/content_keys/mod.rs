@@ -34,6 +34,12 @@ impl CheckpointKeys {
         self.keys.is_some()
     }
 
+    fn preload_digests(&self, block_count: u64, files: &Directory) {
+        if let Some(keys) = &self.keys {
+            keys.preload_digests(block_count, &|ids| digest_blocks(files, self.block_bytes, ids));
+        }
+    }
+
     fn find_key(&self, pointer: ColumnPointer) -> OptionalKey {
         self.keys.as_ref().and_then(|keys| keys.find_key(pointer)).into()
     }

@@ -4,11 +4,16 @@ mod bridge;
 
 use std::ops::Range;
 
-use bridge::ffi::{self, PartialRequest, PartialSource, UnitRows};
+use bridge::ffi::{
+    self, AggregatedColumn, ColumnKeys, IndexedRows, PartialRequest, PartialSource, VectorKey,
+    VectorVerdict,
+};
+use pailfs_client::read_clock;
 use pailfs_duckdb::partials::{
     self, Admission, Execution, Page, PartialStore, Query, TableSource, WindowMask,
 };
 use pailfs_duckdb::reuse::Key;
+use pailfs_duckdb::zones::{VECTOR_ROWS, VectorKeys, compute_range_key};
 
 use crate::reuse::bridge::ffi::ReuseKey;
 use crate::zones::TableZones;
@@ -21,8 +26,41 @@ fn get_deletes_column(zones: &TableZones) -> usize {
     zones.0.get_deletes_column()
 }
 
-fn record_row_change(zones: &TableZones, row_group: u64, column: usize, description: &[u8]) {
-    zones.0.record_change(row_group, column, description);
+fn record_row_change(
+    zones: &TableZones,
+    row_group: u64,
+    vector: u64,
+    column: usize,
+    description: &[u8],
+) {
+    zones.0.record_change(row_group, vector, column, description);
+}
+
+fn list_aggregated_columns(zones: &TableZones) -> Vec<AggregatedColumn> {
+    let columns = zones.0.list_aggregated_columns(read_clock()).into_iter();
+    columns.map(|(column, first_row)| AggregatedColumn { column, first_row }).collect()
+}
+
+fn find_vector_keys(
+    zones: &TableZones,
+    row_group: u64,
+    column: usize,
+    stored_keys: &ColumnKeys,
+) -> ColumnKeys {
+    let keys = zones.0.find_vector_keys(row_group, column, || Some(stored_keys.into()));
+    let VectorKeys { base, exceptions } = keys.expect("the stored keys are given");
+    let convert_key = |(vector, key)| VectorKey { vector, key: ReuseKey::from(key) };
+    ColumnKeys {
+        base: ReuseKey::from(base),
+        exceptions: exceptions.into_iter().map(convert_key).collect(),
+    }
+}
+
+impl From<&ColumnKeys> for VectorKeys {
+    fn from(keys: &ColumnKeys) -> Self {
+        let exceptions = keys.exceptions.iter().map(|entry| (entry.vector, entry.key.into()));
+        Self { base: keys.base.into(), exceptions: exceptions.collect() }
+    }
 }
 
 fn digest_row_set(digest: &mut ReuseKey, bytes: &[u8], row_ends: &[usize]) {
@@ -56,15 +94,24 @@ fn select_partials(
     zones: &TableZones,
     source: &PartialSource,
     store: &ffi::PartialStore,
+    admission: &PartialAdmission,
 ) -> Box<PartialExecution> {
     let &PartialRequest { key, has_repeated_windows, budget_bytes } = query;
     let window_keys = &window_keys.iter().map(|&key| key.into()).collect::<Vec<_>>();
     let query = Query { key: key.into(), columns, window_keys, has_repeated_windows, budget_bytes };
-    Box::new(PartialExecution(partials::select_nodes(&query, &zones.0, source, store)))
+    let execution = partials::select_nodes(&query, &zones.0, source, store, &admission.0);
+    if let Some(first_row) = execution.find_first_sliced_row() {
+        zones.0.record_aggregation(columns, first_row, read_clock());
+    }
+    Box::new(PartialExecution(execution))
 }
 
 fn create_unselected_execution(budget_bytes: usize) -> Box<PartialExecution> {
     Box::new(PartialExecution(Execution::create_unselected(budget_bytes)))
+}
+
+fn convert_rows(index: usize, rows: &Range<u64>) -> IndexedRows {
+    IndexedRows { index, first_row: rows.start, end_row: rows.end }
 }
 
 impl PartialExecution {
@@ -76,17 +123,28 @@ impl PartialExecution {
         self.0.get_counts().scanned
     }
 
-    fn list_row_groups(&self) -> Vec<u64> {
-        self.0.list_row_groups()
+    fn count_scanned_rows(&self) -> u64 {
+        self.0.get_counts().scanned_rows
     }
 
-    fn find_unit(&self, row_id: u64) -> UnitRows {
-        let (index, rows) = self.0.find_unit(row_id).unwrap_or_default();
-        UnitRows { index, first_row: rows.start, end_row: rows.end }
+    fn list_ranges(&self) -> Vec<IndexedRows> {
+        let ranges = self.0.get_ranges().iter();
+        ranges.map(|range| convert_rows(range.row_group as usize, &range.rows)).collect()
     }
 
-    fn add_rows(&self, unit: usize, rows: &[u8], input_count: usize, output_count: usize) -> bool {
-        self.0.add_rows(unit, rows, input_count, output_count)
+    fn find_slice(&self, row_id: u64) -> IndexedRows {
+        let (unit, rows) = self.0.find_slice(row_id).unwrap_or_default();
+        convert_rows(unit, &rows)
+    }
+
+    fn add_rows(
+        &self,
+        slice: &IndexedRows,
+        rows: &[u8],
+        input_count: usize,
+        output_count: usize,
+    ) -> bool {
+        self.0.add_rows((slice.index, slice.first_row), rows, input_count, output_count)
     }
 
     fn finish_scan(&self, store: &ffi::PartialStore, admission: &PartialAdmission) -> Vec<u8> {
@@ -103,6 +161,23 @@ impl TableSource for PartialSource {
         self.CheckRowGroup(row_group, &mut windows).then_some(windows)
     }
 
+    fn check_vectors(
+        &self,
+        row_group: u64,
+        windows: WindowMask,
+        keys: &[VectorKeys],
+    ) -> Vec<Option<WindowMask>> {
+        let rows = self.get_rows(row_group);
+        let row_count = rows.end - rows.start;
+        let compute_key = |column| ReuseKey::from(compute_range_key(0, column, 0..row_count));
+        let keys: Vec<_> = keys.chunks(1).map(compute_key).collect();
+        let mut verdicts: Vec<_> = (0..row_count.div_ceil(VECTOR_ROWS))
+            .map(|_| VectorVerdict { can_match: true, windows })
+            .collect();
+        self.CheckVectors(row_group, &keys, &mut verdicts);
+        verdicts.iter().map(|verdict| verdict.can_match.then_some(verdict.windows)).collect()
+    }
+
     fn list_row_groups(&self, zone: usize, is_edge: bool) -> Vec<u64> {
         self.ListRowGroups(zone, is_edge)
     }
@@ -117,9 +192,9 @@ impl TableSource for PartialSource {
         rows
     }
 
-    fn read_key(&self, row_group: u64, column: usize) -> Option<Key> {
-        let mut key = ReuseKey::from(0);
-        self.ReadKey(row_group, column, &mut key).then(|| key.into())
+    fn read_keys(&self, row_group: u64, column: usize) -> Option<VectorKeys> {
+        let mut keys = ColumnKeys { base: ReuseKey::from(0), exceptions: Vec::new() };
+        self.ReadKeys(row_group, column, &mut keys).then(|| (&keys).into())
     }
 }
 

@@ -2,7 +2,9 @@
 
 use parking_lot::Mutex;
 
-/// After this many executions in a row that have reused nothing, a query backs off.
+use super::slices::SliceSize;
+
+/// After this many executions in a row that have reused too little, a query backs off.
 const MAX_MISS_COUNT: u32 = 4;
 /// The first backoff skips this many plans, and each further one four times as many.
 const MIN_SKIPPED_PLANS: u32 = 8;
@@ -10,7 +12,11 @@ const MAX_SKIPPED_PLANS: u32 = 2048;
 
 /// The recent outcomes of one query, whatever its windows and joined rows.
 #[derive(Default)]
-pub struct Admission(Mutex<State>);
+pub struct Admission {
+    state: Mutex<State>,
+    /// What the last execution has measured.
+    pub(super) slice_size: Mutex<SliceSize>,
+}
 
 #[derive(Default)]
 struct State {
@@ -22,7 +28,7 @@ struct State {
 impl Admission {
     /// Whether the next plan should use partials.
     pub fn admit_plan(&self) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let is_admitted = state.plans_to_skip == 0;
         state.plans_to_skip = state.plans_to_skip.saturating_sub(1);
         is_admitted
@@ -30,7 +36,7 @@ impl Admission {
 
     /// `is_useful` is false for an index scan, and for an aggregate with too many groups.
     pub(super) fn record_outcome(&self, is_useful: bool, has_reused: bool) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if is_useful && has_reused {
             *state = State::default();
             return;

@@ -2,19 +2,24 @@
 //!
 //! A **partial** is the groups and aggregate states of one **node**: a row group, a zone or a
 //! region. A **window** is a range filter that whole zones pass or fail, such as the start of the
-//! last 30 days. A node is an **edge** if its statistics leave a window undecided.
+//! last 30 days. A node is an **edge** if its statistics leave a window undecided. A **slice** is a
+//! run of vectors of one row group that pass all windows. It has a partial too, so a late change
+//! costs only its slice. A **unit** is a run of vectors that an execution scans.
 //!
 //! Invariants:
 //!
 //! - A partial's key covers the query, the node's rows, and each window that it leaves undecided.
 //!   So an entry is never invalid, and a window can slide.
-//! - Each row that can match is in exactly one reused node or one scanned row group.
+//! - Each row that can match is in exactly one reused partial or one unit.
 //! - A partial is recorded only after a complete execution, and only if it has all of its rows.
 
 mod admission;
 mod execution;
 mod page;
 mod selection;
+#[cfg(test)]
+mod slice_tests;
+mod slices;
 #[cfg(test)]
 mod tests;
 
@@ -23,12 +28,13 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 pub use admission::Admission;
-pub use execution::{Execution, ExecutionCounts};
+pub use execution::{Execution, ExecutionCounts, ScanRange};
 pub use page::Page;
 pub use selection::{Query, select_nodes};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::reuse::Key;
+use crate::zones::VectorKeys;
 
 /// One bit for each window.
 pub type WindowMask = u64;
@@ -42,14 +48,21 @@ pub trait TableSource {
     fn check_span(&self, id: usize, windows: WindowMask) -> Option<WindowMask>;
     /// As [`Self::check_span`].
     fn check_row_group(&self, row_group: u64, windows: WindowMask) -> Option<WindowMask>;
+    /// As [`Self::check_span`], for each vector of `row_group`. `keys` has those of the query's columns.
+    fn check_vectors(
+        &self,
+        row_group: u64,
+        windows: WindowMask,
+        keys: &[VectorKeys],
+    ) -> Vec<Option<WindowMask>>;
     /// Returns the ascending row groups of `zone` that can match. `is_edge` is only for a warm-up.
     fn list_row_groups(&self, zone: usize, is_edge: bool) -> Vec<u64>;
     /// Returns the number of row groups, with those of the tail.
     fn count_row_groups(&self) -> u64;
     /// Returns the row ids of `row_group`.
     fn get_rows(&self, row_group: u64) -> Range<u64>;
-    /// See [`crate::zones::TableZones::find_row_group_key`].
-    fn read_key(&self, row_group: u64, column: usize) -> Option<Key>;
+    /// See [`crate::zones::TableZones::find_vector_keys`].
+    fn read_keys(&self, row_group: u64, column: usize) -> Option<VectorKeys>;
 }
 
 /// The cache, and the aggregate functions.

@@ -12,6 +12,7 @@ const ROWS_PER_PAGE: u64 = 1 << 23;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Level {
+    Slice,
     RowGroup,
     Zone,
     Region,
@@ -27,7 +28,9 @@ pub(super) struct Address {
 
 /// Each level has its own pages, so the cache can evict row groups and keep the zones above them.
 pub(super) fn compute_page_key(query_key: Key, level: Level, is_edge: bool, first_row: u64) -> Key {
-    combine_keys([query_key, level as Key, is_edge.into(), (first_row / ROWS_PER_PAGE).into()])
+    // `first_row` is that of a slice's row group, which has a page of its own.
+    let index = if level == Level::Slice { first_row } else { first_row / ROWS_PER_PAGE };
+    combine_keys([query_key, level as Key, is_edge.into(), index.into()])
 }
 
 #[derive(Clone)]
@@ -52,6 +55,11 @@ impl Page {
     pub(super) fn find_partial(&self, key: Key) -> Option<Partial> {
         let index = self.0.binary_search_by_key(&key, |entry| entry.key).ok()?;
         Some(self.0[index].partial.clone())
+    }
+
+    /// Returns the rows, the key and the partial of each entry.
+    pub(super) fn list_entries(&self) -> impl Iterator<Item = (&Range<u64>, Key, &Partial)> {
+        self.0.iter().map(|entry| (&entry.rows, entry.key, &entry.partial))
     }
 
     /// Returns a copy with `additions`, whose rows are ascending and disjoint. Of the entries that

@@ -2,12 +2,18 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use super::execution::{Execution, Node, Unit};
+use super::execution::{Execution, Node, ScanRange};
 use super::page::{Address, Level, Page, compute_page_key};
-use super::{PartialStore, TableSource, WindowMask};
+use super::slices::{Part, SliceKeys};
+use super::{Admission, PartialStore, TableSource, WindowMask};
 use crate::reuse::Key;
-use crate::zones::{TableZones, combine_keys};
+use crate::zones::{TableZones, VECTOR_ROWS, combine_keys};
+
+/// An execution scans only a part of at most this many row groups, because it requests all their
+/// missing blocks at once. DuckDB's scan reads further ones whole, with its read-ahead.
+const MAX_RANGED_COUNT: usize = 256;
 
 /// One execution of an aggregate over a table.
 pub struct Query<'a> {
@@ -29,9 +35,11 @@ pub fn select_nodes<S: Clone>(
     zones: &TableZones<S>,
     source: &impl TableSource,
     store: &impl PartialStore,
+    admission: &Admission,
 ) -> Execution {
-    let execution = Execution::new(query.budget_bytes);
-    let mut selector = Selector { query, zones, source, store, pages: HashMap::new(), execution };
+    let execution = Execution::new(query.budget_bytes, *admission.slice_size.lock());
+    let pages = HashMap::new();
+    let mut selector = Selector { query, zones, source, store, pages, ranged_count: 0, execution };
     let windows = (0..query.window_keys.len()).map(|index| 1 << index).sum();
     let mut nodes: Vec<_> =
         zones.list_regions().filter_map(|id| selector.select_span(id, windows)).collect();
@@ -51,6 +59,8 @@ struct Selector<'a, S, T, P> {
     source: &'a T,
     store: &'a P,
     pages: HashMap<Key, Page>,
+    /// The number of row groups of which the execution scans only a part.
+    ranged_count: usize,
     execution: Execution,
 }
 
@@ -62,8 +72,10 @@ impl<S: Clone, T: TableSource, P: PartialStore> Selector<'_, S, T, P> {
         }
         let windows = self.source.check_span(id, windows)?;
         let level = if span.zones.is_empty() { Level::Zone } else { Level::Region };
-        let get_key = |column| Some(self.zones.get_span_key(id, column));
-        let address = self.compute_address(level, span.rows, windows, get_key);
+        let address = self.is_worth_recording(windows).then(|| {
+            let keys = self.list_columns().map(|column| self.zones.get_span_key(id, column));
+            self.compute_address(level, &span.rows, windows, combine_keys(keys))
+        });
         let row_group_count = span.row_groups.end - span.row_groups.start;
         if let Some(node) = self.reuse_node(address.as_ref(), row_group_count) {
             return Some(node);
@@ -88,44 +100,105 @@ impl<S: Clone, T: TableSource, P: PartialStore> Selector<'_, S, T, P> {
             return None;
         }
         let windows = if windows == 0 { 0 } else { self.source.check_row_group(index, windows)? };
-        let read_key = |column| self.source.read_key(index, column);
-        let find_key = |column| self.zones.find_row_group_key(index, column, || read_key(column));
-        let compute_address =
-            || self.compute_address(Level::RowGroup, rows.clone(), windows, find_key);
-        let address = is_closed.then(compute_address).flatten();
-        self.reuse_node(address.as_ref(), 1).or_else(|| {
-            self.execution.units.push(Unit::new(index, rows));
-            Some(Node::Scanned { address, unit: self.execution.units.len() - 1 })
-        })
+        self.execution.first_row.get_or_insert(rows.start);
+        let has_address = is_closed && self.is_worth_recording(windows);
+        let may_slice = !self.execution.get_slice_size().is_sparse();
+        let keys = (has_address || may_slice).then(|| self.find_keys(index, &rows)).flatten();
+        let address = (keys.as_ref().filter(|_| has_address)).map(|keys| {
+            self.compute_address(Level::RowGroup, &rows, windows, keys.compute_key(&rows))
+        });
+        if let Some(node) = self.reuse_node(address.as_ref(), 1) {
+            return Some(node);
+        }
+        let parts = match &keys {
+            Some(keys) if may_slice && self.ranged_count < MAX_RANGED_COUNT => {
+                self.divide_row_group(index, keys, windows)
+            }
+            _ => vec![Part::Scanned { rows: rows.clone(), is_edge: windows != 0 }],
+        };
+        let children = self.add_parts(index, &rows, keys, parts);
+        Some(Node::Parent { address, children })
     }
 
-    /// Returns `None` if the node is not worth recording, or if `find_key` fails for a column.
+    fn find_keys(&self, index: u64, rows: &Range<u64>) -> Option<Arc<SliceKeys>> {
+        let find_column = |column| {
+            self.zones.find_vector_keys(index, column, || self.source.read_keys(index, column))
+        };
+        let columns = self.list_columns().map(find_column).collect::<Option<_>>()?;
+        Some(Arc::new(SliceKeys { query_key: self.query.key, rows: rows.clone(), columns }))
+    }
+
+    fn divide_row_group(&self, index: u64, keys: &SliceKeys, windows: WindowMask) -> Vec<Part> {
+        let vector_count = (keys.rows.end - keys.rows.start).div_ceil(VECTOR_ROWS) as usize;
+        let verdicts = if windows == 0 || vector_count == 1 {
+            vec![Some(windows); vector_count]
+        } else {
+            self.source.check_vectors(index, windows, &keys.columns)
+        };
+        keys.divide_rows(&verdicts, &self.store.find_page(keys.compute_page_key()))
+    }
+
+    /// Adds the scanned ones of `parts` to the execution, and returns the nodes of all.
+    fn add_parts(
+        &mut self,
+        row_group: u64,
+        all_rows: &Range<u64>,
+        keys: Option<Arc<SliceKeys>>,
+        parts: Vec<Part>,
+    ) -> Vec<Node> {
+        let execution = &mut self.execution;
+        let first_range = execution.ranges.len();
+        let convert_part = |part| match part {
+            Part::Reused(partial) => Node::Reused(partial),
+            Part::Scanned { rows, is_edge } => {
+                match execution.ranges[first_range..].last_mut() {
+                    Some(last) if last.rows.end == rows.start => last.rows.end = rows.end,
+                    _ => execution.ranges.push(ScanRange { row_group, rows: rows.clone() }),
+                }
+                execution.add_unit(rows, keys.clone().filter(|_| !is_edge))
+            }
+        };
+        let nodes: Vec<_> = parts.into_iter().map(convert_part).collect();
+        match execution.ranges.get(first_range) {
+            Some(range) => self.ranged_count += usize::from(range.rows != *all_rows),
+            None => execution.reused_count += u64::from(!nodes.is_empty()),
+        }
+        nodes
+    }
+
+    /// Returns the query's columns, and then the pseudo column of the deletes.
+    fn list_columns(&self) -> impl Iterator<Item = usize> {
+        self.query.columns.iter().copied().chain([self.zones.get_deletes_column()])
+    }
+
+    fn is_worth_recording(&self, windows: WindowMask) -> bool {
+        windows == 0 || self.query.has_repeated_windows
+    }
+
+    /// `rows_key` identifies the node's values in the columns of [`Self::list_columns`].
     fn compute_address(
         &self,
         level: Level,
-        rows: Range<u64>,
+        rows: &Range<u64>,
         windows: WindowMask,
-        find_key: impl Fn(usize) -> Option<Key>,
-    ) -> Option<Address> {
+        rows_key: Key,
+    ) -> Address {
         let query = self.query;
-        let is_edge = windows != 0;
-        if is_edge && !query.has_repeated_windows {
-            return None;
-        }
-        let mut keys = vec![query.key];
-        for &column in query.columns.iter().chain([&self.zones.get_deletes_column()]) {
-            keys.push(find_key(column)?);
-        }
         let window_keys = query.window_keys.iter().enumerate();
-        keys.extend(window_keys.filter(|(index, _)| windows >> index & 1 == 1).map(|(_, key)| key));
-        let page_key = compute_page_key(query.key, level, is_edge, rows.start);
-        Some(Address { page_key, rows, key: combine_keys(keys) })
+        let undecided_keys =
+            window_keys.filter(|(index, _)| windows >> index & 1 == 1).map(|(_, &key)| key);
+        Address {
+            page_key: compute_page_key(query.key, level, windows != 0, rows.start),
+            rows: rows.clone(),
+            key: combine_keys([query.key, rows_key].into_iter().chain(undecided_keys)),
+        }
     }
 
     fn reuse_node(&mut self, address: Option<&Address>, row_group_count: u64) -> Option<Node> {
-        let &Address { page_key, key, .. } = address?;
+        let &Address { page_key, key, ref rows } = address?;
         let page = self.pages.entry(page_key).or_insert_with(|| self.store.find_page(page_key));
         let partial = page.find_partial(key)?;
+        self.execution.first_row.get_or_insert(rows.start);
         self.execution.reused_count += row_group_count;
         Some(Node::Reused(partial))
     }

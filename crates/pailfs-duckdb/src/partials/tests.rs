@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use super::page::Address;
 use super::*;
 use crate::wal::CheckpointId;
-use crate::zones::{TableShape, TableZones, ZoneCache, ZoneListBuilder};
+use crate::zones::{TableShape, TableZones, VectorKeys, ZoneCache, ZoneListBuilder};
 
 const ROWS: u64 = 1_000;
 const ROW_GROUP_COUNT: u64 = 160_000;
@@ -19,9 +19,9 @@ struct Table {
 }
 
 #[derive(Default)]
-struct Store(RefCell<HashMap<Key, Page>>);
+pub(super) struct Store(RefCell<HashMap<Key, Page>>);
 
-fn sum_rows(rows: &[u8]) -> u64 {
+pub(super) fn sum_rows(rows: &[u8]) -> u64 {
     rows.as_chunks().0.iter().map(|&row| u64::from_le_bytes(row)).sum()
 }
 
@@ -48,6 +48,10 @@ impl TableSource for Table {
         self.check_rows(self.get_rows(row_group), windows)
     }
 
+    fn check_vectors(&self, _: u64, _: WindowMask, _: &[VectorKeys]) -> Vec<Option<WindowMask>> {
+        unreachable!("each row group has one vector")
+    }
+
     fn list_row_groups(&self, zone: usize, _: bool) -> Vec<u64> {
         self.zones.get_span(zone).row_groups.collect()
     }
@@ -61,18 +65,27 @@ impl TableSource for Table {
         row_group * ROWS..(row_group + 1) * ROWS
     }
 
-    fn read_key(&self, row_group: u64, _: usize) -> Option<Key> {
-        Some(row_group.into())
+    fn read_keys(&self, row_group: u64, _: usize) -> Option<VectorKeys> {
+        Some(VectorKeys { base: row_group.into(), ..VectorKeys::default() })
     }
 }
 
 /// Returns the zones of the checkpoint `iteration`. All checkpoints have equal pointers.
 fn open_zones(cache: &ZoneCache<()>, iteration: u8) -> TableZones<()> {
-    let shape = TableShape { row_group_count: ROW_GROUP_COUNT, row_count: ROW_GROUP_COUNT * ROWS };
+    open_zones_of_size(cache, iteration, ROW_GROUP_COUNT, ROWS)
+}
+
+pub(super) fn open_zones_of_size(
+    cache: &ZoneCache<()>,
+    iteration: u8,
+    row_group_count: u64,
+    rows: u64,
+) -> TableZones<()> {
+    let shape = TableShape { row_group_count, row_count: row_group_count * rows };
     let mut builder = ZoneListBuilder::new(shape, vec!["BIGINT".to_owned()]);
-    for index in 0..ROW_GROUP_COUNT {
-        let pointers = [[index % 100, index], [u64::MAX, ROWS]];
-        builder.add_row_group(index * ROWS..(index + 1) * ROWS, false, &pointers, Some(&[]));
+    for index in 0..row_group_count {
+        let pointers = [[index % 100, index], [u64::MAX, rows]];
+        builder.add_row_group(index * rows..(index + 1) * rows, false, &pointers, Some(&[]));
     }
     let mut header = vec![0; 3 * 4096];
     header[4096 * usize::from(1 + iteration % 2)] = iteration;
@@ -101,12 +114,12 @@ impl Table {
         let window_keys = &[self.start.into()];
         let query =
             Query { key: 1, columns: &[0], window_keys, has_repeated_windows, budget_bytes };
-        let execution = select_nodes(&query, &self.zones, self, store);
+        let execution = select_nodes(&query, &self.zones, self, store, &Admission::default());
         let mut total = 0;
-        for index in execution.list_row_groups() {
-            let (unit, sum) =
-                (execution.find_unit(index * ROWS).unwrap().0, self.sum_row_group(index));
-            if !execution.add_rows(unit, &sum.to_le_bytes(), ROWS as usize, 1) {
+        for ScanRange { row_group, rows } in execution.get_ranges() {
+            let (unit, _) = execution.find_slice(rows.start).unwrap();
+            let sum = self.sum_row_group(*row_group);
+            if !execution.add_rows((unit, rows.start), &sum.to_le_bytes(), ROWS as usize, 1) {
                 total += sum;
             }
         }
@@ -122,7 +135,7 @@ fn late_change_visits_one_zone_of_a_large_table() {
     assert_eq!(table.run_query(&store, false, usize::MAX), ROW_GROUP_COUNT);
     table.start = 5_000_500;
     table.values[77_777] += 1;
-    table.zones.record_change(77_777, 0, b"change");
+    table.zones.record_change(77_777, 0, 0, b"change");
     // The edge, the changed row group and the last one.
     assert_eq!(table.run_query(&store, false, usize::MAX), 3);
     assert!(table.visit_count.get() < 300);

@@ -67,8 +67,9 @@ impl<S> ZoneCache<S> {
         let is_older = newest
             .as_ref()
             .is_some_and(|old| iteration < old.iteration && id.has_writer_of(&old.id));
-        let predecessor = previous.as_ref().filter(|_| is_successor).map(|old| &*old.content_keys);
-        let content_keys = Arc::new(ContentKeys::new(self.attachment_id, predecessor));
+        let previous_keys = previous.as_ref().map(|old| &*old.content_keys);
+        let content_keys =
+            Arc::new(ContentKeys::new(self.attachment_id, previous_keys, is_successor));
         let current = Arc::new(Checkpoint { id, iteration, slots: Mutex::default(), content_keys });
         if !is_older {
             *newest = Some(current.clone());

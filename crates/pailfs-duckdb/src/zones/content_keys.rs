@@ -10,6 +10,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -32,17 +33,38 @@ pub struct ContentKeys {
     keys: Memo,
     predecessor_keys: Option<Memo>,
     digest_pages: Mutex<HashMap<u64, Vec<u128>>>,
+    /// Whether any checkpoint of the attachment has needed a digest for a key.
+    has_needed_digests: Arc<AtomicBool>,
 }
 
 impl ContentKeys {
-    /// `predecessor` is the checkpoint that this one directly follows.
-    pub(super) fn new(attachment_id: u64, predecessor: Option<&Self>) -> Self {
+    /// `previous` is the checkpoint that was opened before. With `is_successor`, this one directly
+    /// follows it.
+    pub(super) fn new(attachment_id: u64, previous: Option<&Self>, is_successor: bool) -> Self {
+        let predecessor = previous.filter(|_| is_successor);
         Self {
             attachment_id,
             keys: Memo::default(),
             predecessor_keys: predecessor.map(|checkpoint| checkpoint.keys.clone()),
             digest_pages: Mutex::default(),
+            has_needed_digests: previous
+                .map(|keys| keys.has_needed_digests.clone())
+                .unwrap_or_default(),
         }
+    }
+
+    /// Requests the digests of the last of `block_count` blocks, if queries have needed any before.
+    /// A query whose blocks are in memory then does not depend on the daemon.
+    pub fn preload_digests(&self, block_count: u64, digest_blocks: DigestBlocks) {
+        let end_page = block_count.div_ceil(BLOCKS_PER_PAGE);
+        let first_page = end_page.saturating_sub(MAX_REQUEST_BLOCK_COUNT as u64 / BLOCKS_PER_PAGE);
+        if !self.has_needed_digests.load(Relaxed) || !self.digest_pages.lock().is_empty() {
+            return;
+        }
+        let ids: Vec<u64> = (first_page * BLOCKS_PER_PAGE..end_page * BLOCKS_PER_PAGE).collect();
+        let digests = digest_blocks(&ids).unwrap_or_default();
+        let pages = digests.chunks(BLOCKS_PER_PAGE as usize).map(<[u128]>::to_vec);
+        self.digest_pages.lock().extend((first_page..).zip(pages));
     }
 
     /// Returns the memoized key of the column at `pointer`.
@@ -97,6 +119,7 @@ impl ContentKeys {
 
     /// Returns the digest of `block_id`, which must hold data of this checkpoint.
     fn find_digest(&self, block_id: u64, digest_blocks: DigestBlocks) -> Option<u128> {
+        self.has_needed_digests.store(true, Relaxed);
         let (page, index) = (block_id / BLOCKS_PER_PAGE, (block_id % BLOCKS_PER_PAGE) as usize);
         if let Some(digests) = self.digest_pages.lock().get(&page) {
             return digests.get(index).copied();
@@ -121,8 +144,9 @@ mod tests {
 
     #[test]
     fn key_depends_on_attachment_segments_and_block_content() {
-        let compute =
-            |id, segments, content| add_column(&ContentKeys::new(id, None), segments, content);
+        let compute = |id, segments, content| {
+            add_column(&ContentKeys::new(id, None, false), segments, content)
+        };
         let key = compute(1, b"first", 5);
         assert_eq!(compute(1, b"first", 5), key);
         for other_key in [compute(2, b"first", 5), compute(1, b"other", 5), compute(1, b"first", 6)]
@@ -133,7 +157,7 @@ mod tests {
 
     #[test]
     fn failed_digest_gives_no_key() {
-        let keys = ContentKeys::new(1, None);
+        let keys = ContentKeys::new(1, None, false);
         assert_eq!(keys.add_column(POINTER, b"", &[70], &|_| None), None);
         assert_eq!(keys.find_key(POINTER), None);
     }

@@ -21,6 +21,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod usage;
+mod vector_keys;
 mod warm_up;
 
 use std::ops::Range;
@@ -30,6 +31,7 @@ pub use content_keys::{ColumnPointer, ContentKeys};
 pub use layout::{Span, TableShape, ZoneListBuilder, count_extremes};
 pub use row_keys::combine_keys;
 pub use table::TableZones;
+pub use vector_keys::{VECTOR_ROWS, VectorKeys, compute_range_key};
 
 /// Given block ids, returns a digest of each block's content, or `None` after an error.
 pub type DigestBlocks<'a> = &'a dyn Fn(&[u64]) -> Option<Vec<u128>>;

@@ -32,6 +32,8 @@ impl ColumnUsage {
 #[derive(Default)]
 pub(super) struct TableUsage {
     columns: BTreeMap<usize, ColumnUsage>,
+    /// For each column, the first row id that recent partial aggregates have needed, and when.
+    pub aggregations: BTreeMap<usize, (u64, Duration)>,
     /// Increases when a warm-up would load more than before.
     pub generation: u64,
 }
