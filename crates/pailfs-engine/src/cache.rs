@@ -4,7 +4,6 @@
 //! snapshots, and can never stand in for other bytes, such as those of a fenced writer. It
 //! serves only the volume that has inserted it, and that volume's branches.
 
-use std::hash::{BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -12,18 +11,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use pailfs_disk_cache::{CacheKey, ReadWait};
 use pailfs_store::{LatencyHistogram, Store};
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
+use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::cache_sweep::LiveRoots;
-use crate::format::{ContentHash, HashSeed, MAX_CHUNK_BYTES, ObjectId, Table};
+use crate::format::{ContentHash, HashSeed, ObjectId, Table};
 use crate::retained_chunks::RetainedChunks;
 use crate::{Admission, DiskCache, ReadClass, SharedResources, Snapshot};
 
-/// The rest holds entries that have not been reused yet, such as prefetched chunks.
-const HOT_FRACTION: f64 = 0.7;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// How long each step of a shutdown waits for a disk that is known to be slow.
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,23 +39,6 @@ impl<K> Weighter<K, Arc<Table>> for SizeWeighter {
     fn weight(&self, _: &K, table: &Arc<Table>) -> u64 {
         table.get_memory_bytes() + ENTRY_OVERHEAD_BYTES
     }
-}
-
-/// The hasher has a fixed seed, so that eviction is repeatable in a simulation.
-pub(crate) type MemoryCache<K, V> = Cache<K, V, SizeWeighter, BuildHasherDefault<DefaultHasher>>;
-
-pub(crate) fn create_memory_cache<K: Eq + Hash, V: Clone>(capacity_bytes: u64) -> MemoryCache<K, V>
-where
-    SizeWeighter: Weighter<K, V>,
-{
-    let options = OptionsBuilder::new()
-        .shards(1)
-        .hot_allocation(HOT_FRACTION)
-        .weight_capacity(capacity_bytes)
-        .estimated_items_capacity((capacity_bytes / u64::from(MAX_CHUNK_BYTES)) as usize + 1)
-        .build()
-        .expect("both capacities are set");
-    Cache::with_options(options, SizeWeighter, Default::default(), DefaultLifecycle::default())
 }
 
 /// Where the chunks that callers read were found, since the process started.
@@ -174,13 +153,13 @@ impl ChunkCache {
     }
 
     pub fn get_capacity(&self) -> u64 {
-        self.resources.chunks.capacity().max(self.get_disk().map_or(0, DiskCache::get_capacity))
+        self.resources.chunks.get_capacity().max(self.get_disk().map_or(0, DiskCache::get_capacity))
     }
 
     /// Whether the disk cache accepts chunks, and can hold more than the memory cache.
     pub fn has_large_disk(&self) -> bool {
         self.get_disk().is_some_and(|disk| {
-            disk.get_capacity() > self.resources.chunks.capacity() && !disk.is_dropping_values()
+            disk.get_capacity() > self.resources.chunks.get_capacity() && !disk.is_dropping_values()
         })
     }
 

@@ -17,6 +17,7 @@ mod difference;
 mod download_buffer;
 mod error;
 mod fair_budget;
+mod fair_cache;
 mod fetch;
 pub mod format;
 mod full_store;

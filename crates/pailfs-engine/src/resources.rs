@@ -13,9 +13,10 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::cache::{MemoryCache, create_memory_cache, wait_unless_slow};
+use crate::cache::wait_unless_slow;
 use crate::download_buffer::DownloadBudgets;
 use crate::fair_budget::FairBudget;
+use crate::fair_cache::FairCache;
 use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table};
 use crate::shared_results::SharedResult;
 use crate::{DiskCache, Options};
@@ -25,11 +26,11 @@ const DISK_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The caches and budgets of a process.
 pub struct SharedResources {
-    pub(crate) chunks: MemoryCache<(u64, ContentHash), Bytes>,
+    pub(crate) chunks: FairCache<ContentHash, Bytes>,
     /// The compressed form of the chunks that peers have recently requested in that form.
-    pub(crate) compressed_chunks: MemoryCache<(u64, ContentHash), Bytes>,
-    pub(crate) tables: MemoryCache<(u64, ObjectId), Arc<Table>>,
-    pub(crate) results: MemoryCache<(u64, u128), SharedResult>,
+    pub(crate) compressed_chunks: FairCache<ContentHash, Bytes>,
+    pub(crate) tables: FairCache<ObjectId, Arc<Table>>,
+    pub(crate) results: FairCache<u128, SharedResult>,
     pub(crate) disk: Option<DiskCache>,
     pub(crate) downloads: DownloadBudgets,
     pub(crate) uploads: Arc<FairBudget>,
@@ -64,10 +65,10 @@ impl SharedResources {
         let has_disk = disk.as_ref().is_some_and(|disk| disk.get_capacity() > options.memory_limit);
         let create_budget = |bytes: u64| FairBudget::new(bytes.max(2 * u64::from(MAX_CHUNK_BYTES)));
         let resources = Arc::new(Self {
-            chunks: create_memory_cache(options.get_chunk_cache_bytes(has_disk)),
-            compressed_chunks: create_memory_cache(COMPRESSED_CACHE_BYTES),
-            tables: create_memory_cache(options.get_table_cache_bytes()),
-            results: create_memory_cache(options.get_result_cache_bytes()),
+            chunks: FairCache::new(options.get_chunk_cache_bytes(has_disk)),
+            compressed_chunks: FairCache::new(COMPRESSED_CACHE_BYTES),
+            tables: FairCache::new(options.get_table_cache_bytes()),
+            results: FairCache::new(options.get_result_cache_bytes()),
             disk: disk.filter(DiskCache::is_enabled),
             downloads: DownloadBudgets::new(options.get_download_buffer_bytes()),
             uploads: create_budget(options.get_upload_buffer_bytes()),
@@ -91,6 +92,12 @@ impl SharedResources {
         }
     }
 
+    fn set_volume_state(&self, number: u64, is_open: bool) {
+        self.chunks.set_volume_state(number, is_open);
+        self.tables.set_volume_state(number, is_open);
+        self.results.set_volume_state(number, is_open);
+    }
+
     /// Returns the number of a new volume, which is never used again.
     pub(crate) fn register_volume(&self, store: &Store, partition: u64) -> u64 {
         let mut volumes = self.volumes.lock();
@@ -98,6 +105,7 @@ impl SharedResources {
         volumes.next_number += 1;
         volumes.stores.insert(number, store.clone());
         volumes.partition_numbers.insert(partition, number);
+        self.set_volume_state(number, true);
         let user_count = volumes.partition_users.entry(partition).or_default();
         *user_count += 1;
         if let (Some(disk), 1) = (&self.disk, *user_count) {
@@ -112,6 +120,7 @@ impl SharedResources {
     pub(crate) fn unregister_volume(&self, number: u64, partition: u64, retained_count: usize) {
         let mut volumes = self.volumes.lock();
         volumes.stores.remove(&number);
+        self.set_volume_state(number, false);
         volumes.retained_count -= retained_count;
         match volumes.partition_users.get_mut(&partition) {
             Some(user_count) if *user_count > 1 => *user_count -= 1,
@@ -138,7 +147,7 @@ impl SharedResources {
     async fn maintain_disk(self: Arc<Self>, bypass_capacity_bytes: u64) {
         let Some(disk) = &self.disk else { return };
         let adapt_to_bypass = async {
-            let capacity_bytes = self.chunks.capacity();
+            let capacity_bytes = self.chunks.get_capacity();
             loop {
                 disk.wait_for_bypass(true).await;
                 tracing::warn!("the reads of the disk cache are too slow, so it is bypassed");
