@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from e2e.support import wait_until
+from e2e.support import count_rows, wait_until
 from extension.attachments import create_attach_function, fetch_row, get_status, kill_process  # noqa: F401
 from testkit.mount import get_pailfs_binary
 
@@ -54,8 +54,8 @@ def test_stalled_log_blocks_no_request(attach, store, tmp_path):
             with store.add_rule("error", **filters, count=3) as rule:
                 wait_until(lambda: rule.get_status().completed_count == 3)
             writer.execute("INSERT INTO items VALUES (2)")
-            count_rows = "SELECT count(*) FROM items"
-            wait_until(lambda: pool.submit(fetch_row, reader, count_rows).result(30) == (2,))
+            count_query = "SELECT count(*) FROM items"
+            wait_until(lambda: pool.submit(fetch_row, reader, count_query).result(30) == (2,))
         finally:
             log.read()
 
@@ -84,6 +84,32 @@ def test_idle_writer_commits_at_the_thread_limit(attach, preload_fault):
     writer.execute("INSERT INTO items FROM range(100000); CHECKPOINT")
     marker.unlink()
     assert fetch_row(writer, "INSERT INTO items FROM items") == (100_000,)
+
+
+def test_writer_without_threads_commits_at_the_thread_limit(
+    start_python, preload_fault, open_reader
+):
+    marker = preload_fault("pthread_create")
+    process = start_python(f"""
+        import contextlib, pathlib
+        def has_writer_threads():
+            names = set()
+            for path in pathlib.Path("/proc/self/task").glob("*/comm"):
+                with contextlib.suppress(OSError):
+                    names.add(path.read_text().strip())
+            return bool(names & {{"pailfs-commit", "pailfs-writer"}})
+        writer = pailfs.open_writer(url, config={{"threads": 2}})
+        writer.execute("CREATE TABLE items (id BIGINT)")
+        wait_until(lambda: not has_writer_threads())
+        pathlib.Path({str(marker)!r}).touch()
+        writer.execute("INSERT INTO items FROM range(10); CHECKPOINT; INSERT INTO items FROM items")
+        print(has_writer_threads())
+        pathlib.Path({str(marker)!r}).unlink()
+        writer.execute("INSERT INTO items FROM items")
+        print("committed")
+    """)
+    assert [process.read_line(), process.read_line()] == ["False", "committed"]
+    assert count_rows(open_reader()) == 40
 
 
 def test_writer_commits_at_the_descriptor_limit(start_python):

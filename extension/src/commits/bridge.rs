@@ -103,7 +103,7 @@ pub(crate) mod ffi {
 
         /// See [`pailfs_duckdb::writer::commit::CommitGate`].
         type CommitGate;
-        fn start_commit_gate(writer: &Writer) -> Result<Box<CommitGate>>;
+        fn start_commit_gate(writer: &Writer) -> Box<CommitGate>;
         fn enter_transaction(
             self: &CommitGate,
             connection_id: u64,

@@ -35,15 +35,15 @@ pub(crate) struct GroupMember(commit::GroupMember);
 
 pub(crate) struct CheckpointWait(commit::CheckpointWait);
 
-fn start_commit_gate(writer: &Writer) -> Result<Box<CommitGate>> {
-    let gate = commit::CommitGate::start(writer.files.clone(), check_writer_wait)?;
+fn start_commit_gate(writer: &Writer) -> Box<CommitGate> {
+    let gate = commit::CommitGate::start(writer.files.clone(), check_writer_wait);
     writer.gate.get_or_init(|| gate.clone());
-    Ok(Box::new(CommitGate {
+    Box::new(CommitGate {
         gate,
         files: writer.files.clone(),
         writer: writer.writer.clone(),
         checkpoint_status: writer.checkpoint_status.clone(),
-    }))
+    })
 }
 
 impl Drop for CommitGate {

@@ -285,7 +285,7 @@ mod tests {
 
     #[test]
     fn pauses_until_the_blocker_is_old() {
-        let gate = CommitGate::start(Store::default().open_files(), |_| Ok(())).unwrap();
+        let gate = CommitGate::start(Store::default().open_files(), |_| Ok(()));
         let mut wait = CheckpointWait::new(gate.clone(), CatalogChange);
         for (age_seconds, expected) in [(0.0, true), (600.0, false)] {
             assert_eq!(wait.wait_for_retry(&[create_writer(age_seconds)]), Ok(true));

@@ -1,9 +1,10 @@
 //! Makes a writer's threads wait for the transitions of [`Machine`], and runs the syncs of its groups.
 //!
 //! The syncs have a thread of their own, so that any member can leave a group without ending it.
+//! It starts on demand, and ends when it is idle. At the limit on threads, a waiting caller syncs.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,8 @@ use super::{DeferredSyncs, Outcome};
 
 /// An interrupt does not notify a condition variable, so each wait looks for one this often.
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The sync thread ends after this time without a group.
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The commit path of one writer. Each wait fails once the writer has failed.
 pub struct CommitGate {
@@ -26,6 +29,7 @@ pub struct CommitGate {
     sync_step_changed: Condvar,
     files: Arc<DeferredSyncs>,
     check_interrupt: InterruptCheck,
+    weak_self: Weak<Self>,
 }
 
 struct State {
@@ -34,8 +38,9 @@ struct State {
     ticket_signals: HashMap<u64, Arc<Condvar>>,
     /// What the sync thread is waiting for.
     sync_step: SyncStep,
-    /// `None` once the thread must end.
+    /// `None` while no thread runs, and once the gate is stopped.
     sync_thread: Option<JoinHandle<()>>,
+    is_stopped: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -60,15 +65,16 @@ pub struct GroupMember {
 }
 
 impl CommitGate {
-    /// Creates an open gate, and starts its thread. [`Self::stop`] must follow.
-    pub fn start(files: Arc<DeferredSyncs>, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
+    /// Creates an open gate. [`Self::stop`] must follow.
+    pub fn start(files: Arc<DeferredSyncs>, check_interrupt: InterruptCheck) -> Arc<Self> {
         let state = State {
             machine: Machine::default(),
             ticket_signals: HashMap::new(),
             sync_step: SyncStep::Wait,
             sync_thread: None,
+            is_stopped: false,
         };
-        let gate = Arc::new(Self {
+        Arc::new_cyclic(|weak_self| Self {
             state: Mutex::new(state),
             starts_unblocked: Condvar::new(),
             blockers_changed: Condvar::new(),
@@ -76,15 +82,8 @@ impl CommitGate {
             sync_step_changed: Condvar::new(),
             files,
             check_interrupt,
-        });
-        let (mut state, own_gate) = (gate.state.lock(), gate.clone());
-        let thread = std::thread::Builder::new().name("pailfs-commit".into());
-        state.sync_thread =
-            Some(thread.spawn(move || own_gate.save_groups()).map_err(|error| {
-                Error::new(ErrorKind::Storage, format!("cannot start a thread: {error}"))
-            })?);
-        drop(state);
-        Ok(gate)
+            weak_self: weak_self.clone(),
+        })
     }
 
     /// Waits for the outcome of the last group, and ends the thread. An interrupt ends the writer.
@@ -95,30 +94,66 @@ impl CommitGate {
         if self.wait_for_unsaved_group().is_err() {
             self.end_writer();
         }
-        let thread = self.state.lock().sync_thread.take();
+        let mut state = self.state.lock();
+        state.is_stopped = true;
+        let thread = state.sync_thread.take();
+        drop(state);
         self.sync_step_changed.notify_one();
         thread.map(JoinHandle::join);
     }
 
     fn save_groups(&self) {
         let mut state = self.state.lock();
-        while state.sync_thread.is_some() || state.machine.has_pending_group() {
+        while !state.is_stopped || state.machine.has_pending_group() {
             state.sync_step = state.machine.poll_sync(Instant::now());
             match state.sync_step {
-                SyncStep::Wait => self.sync_step_changed.wait(&mut state),
+                SyncStep::Wait => {
+                    let wait = self.sync_step_changed.wait_for(&mut state, IDLE_THREAD_TIMEOUT);
+                    if wait.timed_out() && !state.machine.has_pending_group() {
+                        state.sync_thread = None;
+                        return;
+                    }
+                }
                 SyncStep::WaitUntil(deadline) => {
                     self.sync_step_changed.wait_until(&mut state, deadline);
                 }
-                SyncStep::Sync => {
-                    let outcome = MutexGuard::unlocked(&mut state, || self.files.save_changes());
-                    state.machine.record_outcome(outcome, Instant::now());
-                    self.announce_sync(&state);
-                }
-                SyncStep::SyncCheckpoint => {
-                    self.save_checkpoint(&mut state);
-                    self.announce_sync(&state);
-                }
+                step => self.run_sync(&mut state, step),
             }
+        }
+    }
+
+    /// Runs `step`, which [`Machine::poll_sync`] has returned, if it is a sync.
+    fn run_sync(&self, state: &mut MutexGuard<State>, step: SyncStep) {
+        match step {
+            SyncStep::Wait | SyncStep::WaitUntil(_) => return,
+            SyncStep::Sync => {
+                let outcome = MutexGuard::unlocked(state, || self.files.save_changes());
+                state.machine.record_outcome(outcome, Instant::now());
+            }
+            SyncStep::SyncCheckpoint => self.save_checkpoint(state),
+        }
+        self.announce_sync(state);
+    }
+
+    /// Starts the sync thread if a group needs it. Returns false if it cannot start.
+    fn start_sync_thread(&self, state: &mut State) -> bool {
+        if state.sync_thread.is_some() || state.is_stopped || !state.machine.has_pending_group() {
+            return true;
+        }
+        let gate = self.weak_self.upgrade().expect("the caller has a reference");
+        let thread = std::thread::Builder::new().name("pailfs-commit".into());
+        state.sync_thread = thread.spawn(move || gate.save_groups()).ok();
+        state.sync_thread.is_some()
+    }
+
+    /// Waits briefly for `signal`. If the sync thread cannot start, runs the sync that is due instead.
+    fn wait_for_signal(&self, state: &mut MutexGuard<State>, signal: &Condvar) {
+        let has_thread = self.start_sync_thread(state);
+        match if has_thread { SyncStep::Wait } else { state.machine.poll_sync(Instant::now()) } {
+            SyncStep::Wait | SyncStep::WaitUntil(_) => {
+                signal.wait_for(state, INTERRUPT_CHECK_INTERVAL);
+            }
+            step => self.run_sync(state, step),
         }
     }
 
@@ -135,14 +170,14 @@ impl CommitGate {
         }
     }
 
-    fn announce_sync(&self, state: &State) {
+    fn announce_sync(&self, state: &mut State) {
         self.wake_next_threads(state);
         self.starts_unblocked.notify_all();
         self.group_ended.notify_all();
     }
 
     /// Wakes the next holder of the permit, and the sync thread, if either can continue earlier.
-    fn wake_next_threads(&self, state: &State) {
+    fn wake_next_threads(&self, state: &mut State) {
         let ticket = state.machine.find_next_holder();
         ticket
             .and_then(|ticket| state.ticket_signals.get(&ticket))
@@ -153,6 +188,7 @@ impl CommitGate {
             _ => true,
         };
         if is_earlier {
+            self.start_sync_thread(state);
             self.sync_step_changed.notify_one();
         }
     }
@@ -162,7 +198,7 @@ impl CommitGate {
         if !self.files.failure.is_inherited() {
             let mut state = self.state.lock();
             update(&mut state);
-            self.wake_next_threads(&state);
+            self.wake_next_threads(&mut state);
         }
     }
 
@@ -188,7 +224,7 @@ impl CommitGate {
             if let Some(result) = poll(&mut state.machine) {
                 return Ok(result);
             }
-            signal.wait_for(state, INTERRUPT_CHECK_INTERVAL);
+            self.wait_for_signal(state, signal);
             if let Some(result) = poll(&mut state.machine) {
                 return Ok(result);
             }
@@ -378,9 +414,9 @@ impl Permit {
         let Role::Commit { ticket, .. } = self.role else { return true };
         let mut state = self.gate.state.lock();
         if !state.machine.try_grant(ticket) {
-            self.gate.wake_next_threads(&state);
+            self.gate.wake_next_threads(&mut state);
             let signal = state.ticket_signals.entry(ticket).or_default().clone();
-            signal.wait_for(&mut state, INTERRUPT_CHECK_INTERVAL);
+            self.gate.wait_for_signal(&mut state, &signal);
         }
         state.machine.try_grant(ticket)
     }
@@ -422,7 +458,7 @@ impl GroupMember {
             return outcome;
         }
         state.machine.remove_member(membership, Instant::now());
-        gate.wake_next_threads(&state);
+        gate.wake_next_threads(&mut state);
         let has_waiters = state.machine.has_waiters();
         drop(state);
         self.membership = None;

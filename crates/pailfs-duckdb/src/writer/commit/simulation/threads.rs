@@ -13,7 +13,7 @@ use crate::writer::commit::{Access, CommitGate, FailureState, GroupKind, Outcome
 fn run_with_interrupted_gate(test: impl FnOnce(&Arc<CommitGate>, &Store)) {
     let store = Store::default();
     let interrupt = |_| Err(Error::new(ErrorKind::Interrupted, "interrupted"));
-    let gate = CommitGate::start(store.open_files(), interrupt).unwrap();
+    let gate = CommitGate::start(store.open_files(), interrupt);
     test(&gate, &store);
     gate.stop();
 }
