@@ -55,8 +55,8 @@ pub(crate) struct Records {
     is_own_copy_listed: AtomicBool,
     /// The number of lookups in the last burst, and the time of the last one.
     burst: Mutex<(u32, Instant)>,
-    /// When the last listing for a lookup started. Locked during the next one.
-    burst_listed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// When the last listing for a lookup started, and its result. Locked during the next one.
+    burst_listing: tokio::sync::Mutex<Option<(Instant, Option<Listing>)>>,
 }
 
 impl Records {
@@ -69,7 +69,7 @@ impl Records {
             refresh_request: Notify::new(),
             is_own_copy_listed: false.into(),
             burst: Mutex::new((0, Instant::now())),
-            burst_listed_at: tokio::sync::Mutex::default(),
+            burst_listing: tokio::sync::Mutex::default(),
         }
     }
 
@@ -210,25 +210,30 @@ impl PeerGroup {
             .fetch_update(Relaxed, Relaxed, |n| (n < MAX_FAILED_LOOKUP_COUNT).then_some(n + 1))
             .inspect_err(|_| self.records.refresh_request.notify_one())
             .ok()?;
-        if self.records.count_lookup() {
-            self.wait_for_listing(fingerprint).await;
+        if self.records.count_lookup() && !self.may_have_record(fingerprint).await {
+            return None;
         }
         let member = self.find_member(fingerprint).await.ok()??;
         count.update(Relaxed, Relaxed, |n| n.saturating_sub(1));
         Some(member)
     }
 
-    /// Returns once `fingerprint` is a member, or a listing that started after this call has ended.
-    async fn wait_for_listing(self: &Arc<Self>, fingerprint: Fingerprint) {
+    /// Returns false if a listing that started after this call lacks the record of `fingerprint`.
+    async fn may_have_record(self: &Arc<Self>, fingerprint: Fingerprint) -> bool {
         let arrived_at = Instant::now();
-        let mut listed_at = self.records.burst_listed_at.lock().await;
-        if *listed_at > Some(arrived_at) || self.get_member(fingerprint).is_some() {
-            return;
+        let mut last = self.records.burst_listing.lock().await;
+        if self.get_member(fingerprint).is_some() {
+            return true;
         }
-        OptionFuture::from(listed_at.map(|time| sleep_until(time + BURST_INTERVAL))).await;
-        *listed_at = Some(Instant::now());
-        // After a failure, the caller reads the record.
-        self.records.list_records().await.iter().for_each(|listing| self.add_members(listing));
+        let listed_at = last.as_ref().map(|(time, _)| *time);
+        if listed_at <= Some(arrived_at) {
+            OptionFuture::from(listed_at.map(|time| sleep_until(time + BURST_INTERVAL))).await;
+            let (started_at, listing) = (Instant::now(), self.records.list_records().await.ok());
+            listing.iter().for_each(|listing| self.add_members(listing));
+            *last = Some((started_at, listing));
+        }
+        let listing = last.as_ref().and_then(|(_, listing)| listing.as_ref());
+        listing.is_none_or(|listing| listing.write_times.contains_key(&fingerprint))
     }
 
     /// Adds the other members whose record has a copy.
