@@ -34,6 +34,7 @@ from benchmarks import (
     load,
     long_queries,
     many_databases,
+    peer_notices,
     peer_throughput,
     reader_overhead,
     recovery,
@@ -67,6 +68,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "many-databases": many_databases.measure_many_databases,
     "cache-miss": cache_miss.measure_cache_miss,
     "shared-cache": shared_cache.measure_shared_cache,
+    "peer-notices": peer_notices.measure_peer_notices,
     "peer-throughput": peer_throughput.measure_peer_throughput,
     "small-sync": sync.measure_small_sync,
     "commit": commit.measure_commit,
@@ -103,7 +105,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
 }
 _GROUPS = {
     "traffic": ["tenants", "sliding", "rollups", "parcels"],
-    "cache": ["cache-miss", "shared-cache", "peer-throughput"],
+    "cache": ["cache-miss", "shared-cache", "peer-throughput", "peer-notices"],
     "readers": [
         "database-shape",
         "scan",

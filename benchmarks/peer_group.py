@@ -22,7 +22,11 @@ def list_member_options(case: Case) -> list[str]:
 
 
 def start_peers(
-    context: Context, cleanup: contextlib.ExitStack, name: str, options: list[str]
+    context: Context,
+    cleanup: contextlib.ExitStack,
+    name: str,
+    options: list[str],
+    count: int = _DAEMON_COUNT - 1,
 ) -> list[Mount]:
     """Start the other members on the volume `name`, and let `cleanup` stop them."""
     url, environment = context.store.get_url(name), context.store.get_environment(f"{name}-peers")
@@ -40,7 +44,7 @@ def start_peers(
         )
 
     with ThreadPoolExecutor(_DAEMON_COUNT) as pool:
-        return list(pool.map(start_peer, range(_DAEMON_COUNT - 1)))
+        return list(pool.map(start_peer, range(count)))
 
 
 def wait_for_preload(peers: list[Mount]) -> None:
