@@ -28,16 +28,29 @@ A dormant writer must count as live. A standby asks for heartbeats, and takes ov
 |---|---|
 | One heartbeat for each daemon | Its key lies outside all volumes but one, so a standby with a policy for its own prefix cannot read it |
 | The lease alone | A dead writer would block `if_active` for 40 minutes |
-| **A last heartbeat that announces a poll every 20 s** | Chosen. It costs $0.05 a month. A standby adds 20 s to one timeout, and a waiting standby keeps the writer awake |
+| **A record that announces a poll every 20 s** | Chosen. It costs $0.05 a month. A standby adds 20 s to one timeout, and a waiting standby keeps the writer awake |
 
-A standby of an earlier release ignores the announcement. If it starts beside a dormant writer, it can take over after 6 s. That loses no commit.
-A required feature would prevent it, and would also prevent a return to that release.
+The record was first a field of the heartbeat. A fenced predecessor's delayed PUT could replace it, and so could the delayed DELETE of an earlier
+volume. A standby then took the live writer for dead, and `delete` removed its volume. These options were compared by reasoning:
 
-The announcement reads the heartbeat's ETag, then confirms the epoch, then writes conditionally. Otherwise a fenced writer that wakes
-could replace its successor's announcement.
+| Where the record is | Assessment |
+|---|---|
+| The heartbeat, with only conditional writes | Earlier releases write that key without a condition, and a DELETE has none |
+| The manifest | Fenced by construction, but each change of state is a version, which every reader downloads |
+| The writer's lease | Its renewals have no condition, and a standby must read all leases to find it |
+| **A key for each writer** | Chosen. No other process writes it. A standby reads it only once a heartbeat is overdue, and the orphan sweep deletes older epochs' |
+
+An earlier release ignores the record, and waits 6 s. It refuses format 3, so only there does a dormant writer poll rarely. In an older format it polls each
+second, for $1.04 a month. A writer id without the heartbeat marker would make earlier releases rely on the lease in every format, but their failover
+would then take 40 minutes.
 
 Collection rounds continue each minute while a retired object is protected by anything but a kept restore point, so the space bound holds
-when a lease ends or a named snapshot is deleted. After that a round runs every 2 hours, to thin the history.
+when a lease ends or a named snapshot is deleted. After that a round runs every 2 hours, to thin the history, and also when the oldest
+restore point can have expired, after a new restore point, and after new settings. The poll that finds those moved from 5 minutes to 2, for $0.005 a month.
+The simulation bounds the expiry as it does for an active writer. A fenced writer's late uploads still wait for a round: a listing every 5 minutes would cost $0.04.
+
+A writer's sync thread starts with a group, and ends after 5 idle seconds. If it cannot start, a waiting caller runs the sync. Failing that commit
+instead would have made an idle writer worse at the limit on threads than it was with a parked thread.
 
 ## Wrong guesses
 
@@ -45,4 +58,4 @@ when a lease ends or a named snapshot is deleted. After that a round runs every 
 - Recording a writer's use only in the socket missed changes of a directory. The simulation found unpublished changes in its first seeds.
 - Asking for the latest snapshot counted as a use, and the status asks for it. A metrics scraper would have kept every reader awake.
 - Recording a use only at a request's arrival was too early. After a long wait, a dormant volume handed out a snapshot, and later released its lease (seed 4294967486).
-- The writer's confirmation thread now starts on demand, and its failure to start failed a statement at the limit on threads. Statements now renew the deadline themselves then. No test of the gate covers that.
+- The writer's confirmation thread now starts on demand, and its failure to start failed a statement at the limit on threads. Statements now renew the deadline themselves then.

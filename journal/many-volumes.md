@@ -68,8 +68,33 @@ At the default limit they first grew by 270 KB for each cycle, which looked like
 A client that knew a daemon's name retried at once when that daemon disconnected it. A daemon that another process had just started does so until it is
 ready, so all ten attempts could pass within a millisecond. A retry now asks whether the daemon is ready, and otherwise runs the election, which waits.
 
+## Shares of the caches in memory
+
+The chunks, tables and results in memory follow the disk's rule: no entry of a volume within its equal share of half the cache is evicted. The cache
+crate's pinning does that. A pinned entry that is never reused would stay in the 30% that holds prefetched chunks, so its insertion counts as a reuse.
+In a unit test, a volume with 60 of 100 entries keeps exactly its 25 through another's 5,000 reused ones. With a thousand volumes a share is less than one chunk,
+and the disk cache's share is what protects them. A cache for each volume was rejected: one busy volume could then use only its share. The cost was not timed.
+
+## One peer port
+
+The certificate, the port, the connections, the probes and the limits on requests belong to the daemon. Membership belongs to the volume: its proof is a
+record under the volume's prefix, as before. Each request has a header that names its volume, and is checked against that volume's records.
+A release without the header is served the volume in which it has a record. The options were compared by reasoning.
+
+| Option | Assessment |
+|---|---|
+| One list of members for the bucket | One PUT and one listing for all volumes, but it proves access to no volume, and a tenant's policy cannot write it |
+| A secret in each volume, proved on the connection | Needs only read access, which must not make a member: members are trusted. A revoked member keeps the secret |
+| A connection for each volume and peer | The least code. A thousand volumes and 60 peers need 60,000 connections, and 12,000 probes a second |
+| **Records for each volume, over shared connections** | Chosen. Each volume costs a PUT and a listing every 5 minutes |
+
+- A member of one volume gets 403 for another, which ends its membership there and is no failure of the daemon. It also gets 403 after 2 s without
+  the read of its record, so that one volume's throttled prefix does not time out the probe that all volumes share.
+- File ids are counters, so the first blocks of all volumes had the same two owners. In format 3 the volume id salts the choice.
+- The volume held its peer source, which held the volume. That cycle was harmless only while the process ended with its volume.
+- In a burst, a client that the listing lacks gets no GET. Hedged GETs had exceeded the bound on those requests.
+
 ## Not done
 
-- The caches in memory have no shares. They resist scans, but a busy volume can displace a quiet one, which then reads from disk.
 - There is no limit on the requests of all volumes together, apart from the bytes of their transfers.
-- A daemon with peers still serves one volume. One port for all would need a proof of access for each volume on a shared connection.
+- A volume with peers does not become dormant, since its share must stay current for the others.

@@ -16,9 +16,8 @@
 namespace pailfs {
 
 WriterManager::WriterManager(AttachedDatabase &database, const Writer &writer)
-    : ReplayManager(database), writer(writer), gate(start_commit_gate(writer)),
-      running_transactions(*gate), saved_snapshot(*this, writer, *gate),
-      checkpoints(*this, writer, *gate, running_transactions, saved_snapshot) {
+    : ReplayManager(database), writer(writer), gate(start_commit_gate(writer)), running_transactions(*gate),
+      saved_snapshot(*this, writer, *gate), checkpoints(*this, writer, *gate, running_transactions, saved_snapshot) {
 }
 
 bool WriterManager::IsInternal() const {
