@@ -18,8 +18,9 @@
 | Replace a pool that has answered nothing for 1 s | **Chosen**, for the polls. Requests in flight continue, so a slow store only costs handshakes |
 | A duplicate that replaces a stalled request refunds two | **Chosen**, for a burst that takes more than 8 dead connections at once |
 
-The three were measured together: the same test has no timeout. A listing or a bulk delete is never
-duplicated, so one that takes a dead connection before the pool is replaced still waits for its timeout.
+The three were measured together: the same test has no timeout. A listing or a bulk delete was at first never
+duplicated, so one that took a dead connection before the pool was replaced waited for its timeout, and that test failed sporadically. It now gets
+one duplicate after 3 s, which a store that is only slow processes twice.
 
 ## Pauses
 

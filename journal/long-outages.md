@@ -39,6 +39,9 @@ has waited for the store for 3 s. A mount's link stays at the last used version,
   before a silent outage was detected.
 - The limit of 14 s on a waking reader's request counted from its arrival. A silent outage takes 12 s to detect, so it now counts from the detection.
 
+- In the benchmark's silent outage, no request was answered for 52 s. A data read's timeout counts as throttling if another request was answered meanwhile, and that
+  throttling itself counted as an answer. So overlapping reads of missing chunks kept the store "reachable" without end. No test with cached data alone showed it.
+
 ## Other waits
 
 - With `max_staleness`, a request waited 30 s for the successor of a dead daemon. It now fails once that daemon has been starting for 10 s, and later requests after 2 s.
@@ -46,7 +49,7 @@ has waited for the store for 3 s. A mount's link stays at the last used version,
 
 ## Costs and limits
 
-- Each request in an outage still waits for a poll that was sent after it arrived, since the outage can have ended. That takes up to 0.7 s if connections are refused, and 12 to 15 s if the
+- Each request in an outage still waits for a poll that was sent after it arrived, since the outage can have ended. That takes about 0.6 s if connections are refused, and 12 to 15 s if the
   store is silent. `scripts/benchmark cloud-faults` reports both.
 - A version that a mount has shown in the last second before an outage can lack its WAL. A new open then fails until the store is back, and an open database continues.
 - A daemon that is killed in an outage has no successor until the store is back.

@@ -23,6 +23,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// While the store is overloaded, only a request that has waited this long gets a duplicate.
 const OVERLOADED_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+/// A listing or a bulk delete gets one duplicate after this silence, as on a dead connection.
+const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// On a saturated link, packet loss and full buffers stall a healthy request for seconds.
 const SATURATED_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// The duration of a probe. A download of this age can get one, if it needs twice as long to
@@ -170,7 +172,13 @@ impl Attempt<'_> {
 
     fn try_hedge<T>(&self, requests: &Requests<impl Future<Output = (usize, T)>>) -> bool {
         // A caller that wants one attempt overlaps its own calls.
-        let may_hedge = self.call.may_hedge && !self.call.policy.timeout.is_zero();
+        let may_hedge = !self.call.policy.timeout.is_zero();
+        if self.call.is_page {
+            return may_hedge
+                && requests.count_in_flight() == 1
+                && requests.is_stalled(0)
+                && requests.last_sent_at.elapsed() >= PAGE_HEDGE_DELAY;
+        }
         // More copies of a data request would add to the congestion that slows it.
         let has_capacity = || {
             requests.count_in_flight() == 1
@@ -203,7 +211,7 @@ mod tests {
             policy: RetryPolicy::FAIL_FAST,
             is_policy_deferred: false,
             is_write: false,
-            may_hedge: true,
+            is_page: false,
             expected_bytes: BODY_BYTES,
             has_exact_size: true,
         };

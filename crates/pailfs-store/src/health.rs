@@ -122,6 +122,17 @@ impl Health {
         }
     }
 
+    /// Records a timeout that is attributed to an overload. It is no answer: each such timeout would
+    /// otherwise excuse the next, and a silent outage would never be detected.
+    pub fn record_overload_timeout(&self, is_write: bool, error: &StoreError) {
+        let mut state = self.0.lock();
+        state.metrics.throttled_requests += 1;
+        (state.is_throttling, state.last_error) = (true, Some(error.to_string()));
+        if is_write {
+            state.last_write_error = state.last_error.clone();
+        }
+    }
+
     pub fn is_read_rejected(&self) -> bool {
         self.0.lock().is_read_rejected
     }

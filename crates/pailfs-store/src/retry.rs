@@ -75,8 +75,8 @@ pub(crate) struct Call<'a> {
     pub is_policy_deferred: bool,
     /// S3 limits reads and writes separately.
     pub is_write: bool,
-    /// False where a duplicate would only compete with the original.
-    pub may_hedge: bool,
+    /// Whether it is a listing or a bulk delete, which can be slow on a healthy store.
+    pub is_page: bool,
     pub expected_bytes: u64,
     /// False where `expected_bytes` is an estimate, which must not count as transferred.
     pub has_exact_size: bool,
@@ -326,7 +326,12 @@ impl Executor {
         }
         if call.is_write { &self.write_latency } else { &self.read_latency }
             .record_duration(now - started_at);
-        self.health.record_outcome(call.is_write, result.as_ref().err(), started_at..now);
+        match result.as_ref().err() {
+            Some(error @ StoreError::Throttled(_)) if is_timeout => {
+                self.health.record_overload_timeout(call.is_write, error);
+            }
+            error => self.health.record_outcome(call.is_write, error, started_at..now),
+        }
         match &result {
             Err(error @ StoreError::Throttled(_)) => {
                 permits.inspect(|permits| permits.adaptive.record_throttling(error));
@@ -375,7 +380,7 @@ mod tests {
             policy,
             is_policy_deferred: false,
             is_write: false,
-            may_hedge: false,
+            is_page: true,
             expected_bytes: 0,
             has_exact_size: true,
         }
@@ -425,7 +430,7 @@ mod tests {
         while executor.reads.try_hedge() {}
         executor.execute(describe_read(&control), || ready(Ok(()))).await.unwrap();
         let (policy, request_count) = (RetryPolicy::FAIL_FAST, AtomicU64::new(0));
-        let read = Call { policy, may_hedge: true, ..describe_read(&foreground) };
+        let read = Call { policy, is_page: false, ..describe_read(&foreground) };
         let stall_first_request = || async {
             if request_count.fetch_add(1, Relaxed) == 0 { pending().await } else { Ok(()) }
         };

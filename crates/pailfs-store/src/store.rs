@@ -208,7 +208,7 @@ impl Store {
             policy,
             is_policy_deferred,
             is_write,
-            may_hedge: true,
+            is_page: false,
             expected_bytes,
             has_exact_size: true,
         }
@@ -217,7 +217,7 @@ impl Store {
     /// Describes a listing or a bulk delete.
     fn describe_page_call(&self, is_write: bool, estimated_bytes: u64) -> Call<'_> {
         let call = self.describe_call(is_write, estimated_bytes);
-        Call { may_hedge: false, has_exact_size: false, ..call }
+        Call { is_page: true, has_exact_size: false, ..call }
     }
 
     async fn read(

@@ -45,7 +45,7 @@ fn describe_call(priority: &SharedPriority, is_write: bool) -> Call<'_> {
         policy: RetryPolicy::persist_for(60 * SECOND),
         is_policy_deferred: false,
         is_write,
-        may_hedge: true,
+        is_page: false,
         expected_bytes: 0,
         has_exact_size: true,
     }
@@ -265,6 +265,39 @@ async fn a_stalled_read_is_hedged_although_one_key_is_always_throttled() {
     let is_first = Cell::new(true);
     let stall_first_request = async || if is_first.take() { pending().await } else { Ok(()) };
     timeout(SECOND, execute_call(&executor, LOOKUP, stall_first_request)).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_call_gets_one_duplicate_and_only_after_a_long_silence() {
+    let (executor, priority) = (create_executor(0), Priority::Control.into());
+    let call = Call { is_page: true, ..describe_call(&priority, false) };
+    for (latency_seconds, expected_count) in [(2, 1), (10, 2)] {
+        let request_count = Cell::new(0);
+        let send = async || {
+            request_count.update(|count| count + 1);
+            sleep(latency_seconds * SECOND).await;
+            Ok(())
+        };
+        executor.execute(call, send).await.unwrap();
+        assert_eq!(request_count.get(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_reads_do_not_hide_a_silent_outage() {
+    let executor = create_executor(0);
+    let read_after = async |seconds| {
+        sleep(seconds * SECOND).await;
+        drop(execute_call(&executor, LOOKUP, pending).await);
+    };
+    let check_health = async {
+        sleep(SECOND).await;
+        execute_call(&executor, LOOKUP, || ready(Ok(()))).await.unwrap();
+        sleep(20 * SECOND).await;
+        assert!(!executor.is_reachable());
+        assert_eq!(executor.health.get_last_reply_time(), SECOND);
+    };
+    join(join_all([0, 3, 6].map(read_after)), check_health).await;
 }
 
 #[tokio::test(start_paused = true)]
