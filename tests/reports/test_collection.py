@@ -142,7 +142,7 @@ def test_paused_reader_catches_up_or_reports_staleness(
     _, writer = start_writer(options=FREQUENT_MAINTENANCE_OPTIONS)
     writer.run_query(build_generation_commit(0))
     writer_leases = list_keys(store, "leases/")
-    reader, mounts = start_client(), {}
+    reader, mounts, generations = start_client(), {}, {}
     for generation, step in itertools.product(range(1, 5), ("commit", "checkpoint")):
         writer.run_query(build_generation_commit(generation) if step == "commit" else "CHECKPOINT")
         name = f"reader-{generation}-{step}"
@@ -152,6 +152,7 @@ def test_paused_reader_catches_up_or_reports_staleness(
         )
         reader.close_database()
         mounts[name].pause()
+        generations[name] = generation
     old_logs = list_keys(store, "logs/")
     write_generations(writer, range(5, 12))
     time.sleep(FRESHNESS_BOUND_SECONDS)
@@ -164,10 +165,12 @@ def test_paused_reader_catches_up_or_reports_staleness(
         else:
             with store.add_rule("reset", client=name):
                 mount.resume()
-                with pytest.raises(OSError, match="Input/output error"):
-                    (mount.latest / "x.duckdb").stat()
+                # The objects of this generation have been collected, and the cache has their chunks.
+                database = reader.open_database(mount.latest, read_only=True)
+                assert read_generation(database) == generations[name]
+                reader.close_database()
                 status = mount.get_status()
-            assert "has expired" in status["last_read_error"]
+            assert "has expired" in status["error"]
             assert status["state"] == "stale"
             assert status["staleness_seconds"] > FRESHNESS_BOUND_SECONDS
         assert read_generation(reader.open_database(mount.latest, read_only=True)) == 11
