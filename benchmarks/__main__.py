@@ -18,6 +18,7 @@ import duckdb
 from benchmarks import (
     branches,
     cache_miss,
+    cloud_faults,
     cold_lookup,
     cold_start,
     cold_writer,
@@ -88,6 +89,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "uuid-ingest": dashboard.measure_uuid_ingest,
     "latency-tail": tail.measure_latency_tail,
     "store-faults": store_faults.measure_store_faults,
+    "cloud-faults": cloud_faults.measure_cloud_faults,
     "engine-shape": engine_shape.measure_engine_shape,
     "recovery": recovery.measure_recovery,
     "disruption": disruption.measure_disruption,
@@ -154,7 +156,7 @@ def _parse_arguments() -> argparse.Namespace:
         "--subjects",
         default="",
         metavar="REGEX",
-        help="run only these subjects of cache-miss, or cases of commit-rate and checkpoint-stall",
+        help="run only these subjects, groups or cases of a benchmark that has them",
     )
     add("--work-dir", type=Path, default=work_directory, help="keeps generated inputs and peers")
     add("--scratch-dir", type=Path, default=tempfile.gettempdir(), help="caches and local files")

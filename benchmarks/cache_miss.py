@@ -125,7 +125,8 @@ def open_query_worker(context: Context, location: str, client_name: str) -> Iter
         worker.call_method("close_database")
 
 
-def _run_on_local_file(context: Context, case: Case, statements: list[str]) -> QueryResult:
+def run_on_local_file(context: Context, case: Case, statements: list[str]) -> QueryResult:
+    """Return the result of `statements` on the database of `case`, before any ingest."""
     with open_query_worker(context, str(case.path), "local") as worker:
         result: QueryResult = worker.call_method("run_statements", statements)
     return result
@@ -142,7 +143,7 @@ def _run_checked(worker: ChildProcess, statements: list[str], expected: QueryRes
 def _measure_cold_lookups(context: Context, report: Report, cases: dict[str, Case]) -> None:
     def run_lookup(name: str, index: int) -> tuple[float, float, float]:
         case, client_name = cases[name], f"{name}-cold-{index}"
-        local = _run_on_local_file(context, case, case.lookups[index])
+        local = run_on_local_file(context, case, case.lookups[index])
         location = _build_reader_location(context, name, case)
         with open_query_worker(context, location, client_name) as worker:
             mount_pid = worker.call_method("get_mount_pid")
@@ -237,7 +238,7 @@ def _get_daemon_pid(subject: _Subject) -> int:
 def _run_scans(context: Context, subject: _Subject, window: tuple[float, float]) -> list[float]:
     """Scan on the readers' daemon throughout `window`. Return the seconds of each scan."""
     statements = [subject.case.scan_query]
-    expected = _run_on_local_file(context, subject.case, statements)
+    expected = run_on_local_file(context, subject.case, statements)
     location = _build_reader_location(context, subject.case_name, subject.case)
     time.sleep(max(window[0] - read_clock(), 0))
     durations: list[float] = []

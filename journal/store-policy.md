@@ -91,4 +91,4 @@ A read that has waited for 1.5 s is now hedged in either mode. The budget of one
 - **Above 43% of random throttling** a daemon is paced for several seconds in each 30 s, so the p99 of a read is 8 to 10 s.
 - **A limit below the paced rate** of 4 requests a second for each daemon looks like random throttling. 20 daemons send 10 times a limit of 30, and sent 5 times before the rounds.
 - Commits are not paced: at one write a second for each key, each gets about 10 refusals.
-- Requests with peers, and cached requests under a limit, were not measured.
+- [A later benchmark](cloud-faults.md) has requests with peers, and cached requests under a limit.

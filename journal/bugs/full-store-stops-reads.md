@@ -23,6 +23,10 @@ they turn it into a stored reference. `retention` runs a round of collection wit
 file, and so live chunks. Under a quota of 8 MiB, MinIO then accepts no PUT whatever is collected, and `retention` and
 [`delete`](delete-fails-in-a-full-store.md) still fail.
 
+**Tried for those free blocks,** on a local file of 17.3 MB with 1 used and 65 free blocks. Three `FORCE CHECKPOINT`s left its size unchanged, since the used block
+is the last one. One commit and one checkpoint reduced it to 0.5 MB. A writer's close has no such commit to make, and free blocks in the middle of a file would remain.
+DuckDB's `trim_free_blocks` option, which has no SQL setting, reports them to the file system. Removing their chunks needs a new request and holes in a writer's file, and was not built.
+
 **Cost.** None while the store has room. In a full one, each poll sends one refused PUT. A store that reports its lack of space as a server
 error delays a command by its 30 s of retries.
 
