@@ -18,14 +18,22 @@ OPTIONS = {"dormancy_timeout": 1}
 SHORT_LEASE = ["--lease-duration=12s"]
 
 
+def find_daemon(url, role):
+    """Returns the socket and the status. This takes 5 s for each paused mount of another test."""
+    statuses = json.loads(run_successfully("status", "--json")).items()
+    [entry] = [
+        (name, it) for name, it in statuses if (it.get("url"), it.get("role")) == (url, role)
+    ]
+    return entry
+
+
 def get_daemon_status(url, role):
-    statuses = json.loads(run_successfully("status", "--json")).values()
-    [status] = [item for item in statuses if (item.get("url"), item.get("role")) == (url, role)]
-    return status
+    return find_daemon(url, role)[1]
 
 
 def wait_until_dormant(url, role):
-    wait_until(lambda: get_daemon_status(url, role)["dormant"])
+    socket, _ = find_daemon(url, role)
+    wait_until(lambda: json.loads(run_successfully("status", socket, "--json"))["dormant"])
 
 
 def list_reader_leases(url):
