@@ -165,7 +165,7 @@ def test_paused_reader_catches_up_or_reports_staleness(
         else:
             with store.add_rule("reset", client=name):
                 mount.resume()
-                # The objects of this generation have been collected, and the cache has their chunks.
+                # Only the cache still has all chunks of this generation.
                 database = reader.open_database(mount.latest, read_only=True)
                 assert read_generation(database) == generations[name]
                 reader.close_database()
