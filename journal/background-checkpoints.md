@@ -11,7 +11,7 @@ header's sync is deferred to [the thread that saves groups](group-commit.md). Th
 header earlier, and a failure before that sync has certainly saved nothing.
 
 A bulk load can overwrite a freed block during that sync. This is safe, since the write follows the header in the same file, and so
-no version has it without the header. Commits wait for the sync, so no WAL entry names a row id of an unpublished checkpoint.
+no version has it without the header. The next commits are saved after that sync, so no WAL entry names a row id of an unpublished checkpoint.
 
 **Another thread.** The committing thread still waits for the blockers, since ending results and cancelling transactions can call the host. It then
 hands its permits to a thread with its own connection. That connection keeps the instance alive, so the close of the committing connection waits for
@@ -47,7 +47,7 @@ checkpoint.
 With a flush in place of the header's sync, the next commit publishes the checkpoint. That one change, in two alternating runs into a million rows,
 raised 4 connections from 178,000 and 180,000 rows a second to 220,000 and 238,000. The staleness p99 was 1.07 and 1.88 s, against 1.17 and 1.33.
 
-It is not in the product, because it needs two more rules. It should apply only while commits wait, and a later `CHECKPOINT` must then
+It is not in the product, which [overlaps that sync](#commits-during-the-checkpoints-sync) instead, because it needs two more rules. It should apply only while commits wait, and a later `CHECKPOINT` must then
 sync although the WAL is empty. The record of each version's changes would also have to allow commits in a checkpoint's version.
 
 Admitting appends into `.wal.checkpoint` during the verification and the upload was rejected by reading. It does nothing for upserts, and publishes states
@@ -66,7 +66,59 @@ The guess was that commits arrive in the version of a checkpoint, and wait for i
 | 64 MiB | 0.44 s; 0.89 s | 0.42 s; 0.99 s |
 
 So the old median was low while the writer stalled. Staleness counts from a commit's return, and the probable cause is that those stalls left the readers
-idle. That was not traced. From a batch's arrival, the sum of the medians fell from 2.5 to 1.9 s.
+idle. [A later trace](#the-staleness-traced) found the poll's phase instead. From a batch's arrival, the sum of the medians fell from 2.5 to 1.9 s.
+
+## Commits during the checkpoint's sync
+
+A trace of four connections of 50,000 rows had four serial steps in each cycle: 400 ms to apply the commits, 320 ms for their sync, 200 ms for the checkpoint, and 300 ms for its
+sync. The first is DuckDB's insert into three indexes; its profile is flat apart from their locks and allocations.
+
+A checkpoint of saved commits has no member that needs an outcome. So its header is now flushed and its WAL removed at once, and the next group opens during its sync.
+
+- That group's sync runs on the same thread, afterwards. No version therefore has a row id of an unpublished checkpoint, and a failure of the first sync leaves the group `not saved`.
+- The exclusive permit waits for the checkpoint's sync, which would otherwise flush a later header. So a `CHECKPOINT` with an empty WAL waits too.
+- The checkpoint keeps a version of its own, so neither rule of the flush above is needed. The simulation has these steps.
+
+A commit that waited for a checkpoint could join one only under the leader's permit, which the leader holds while it waits for a sync. Appends block no checkpoint, so
+eight connections at the WAL's limit got a checkpoint each, in no fair order. The leader now takes all waiting commits once it has the commit permit.
+
+`scripts/benchmark checkpoint-stall --subjects '4 x' --time-scale 0.4 --interface ATTACH`, alternately with `d80cbf3`, on 8 shared cores of an overloaded machine. `d80cbf3` reaches 202
+on an idle one, so only the quotients carry over. An idle machine has not been measured.
+
+| | Load average | `d80cbf3` | New |
+|---|---|---|---|
+| The overlap alone: 1,000 rows a second | 74 | 153, 159 | 180, 180 |
+| Its staleness p50; p99, s | | 0.71, 0.91; 0.94, 1.22 | 0.73, 0.92; 1.11, 1.36 |
+| With the shared checkpoint and the polls below: 1,000 rows a second | 96 to 107 | 121, 141 | 168, 179 |
+| Its staleness p50; p99, s | | 0.81, 0.74; 1.44, 1.27 | 0.65, 0.70; 1.37, 1.31 |
+| Eight connections, no reader: 1,000 rows a second | 151 to 162 | 113, 101 | 135, 154 |
+| Their slowest commit, s | | 9.2, 9.9 | 4.3, 4.2 |
+
+## The staleness, traced
+
+In that trace, the reader needed 0.14 to 0.40 s from a poll to serving its version. Most of it was the download of the header or of 20 MB of WAL, and the preload took at most 0.05 s.
+The rest was the wait for the next poll, up to 0.95 s. A cycle took about 1 s, like the poll interval, so a run kept its phase, which explains medians from 0.7 to 1.3 s.
+In `217cbbd`, a commit that ran a checkpoint was published before it returned, and its staleness counted from that return. That part is inferred.
+
+A daemon now polls twice in an interval if the last one brought two versions or more, unless it is idle or throttled. One commit a second causes no further poll. A busy
+volume costs each machine up to $1 more a month, and its readers advance twice as often; their request latency was not measured at that rate.
+
+## A commit to another table beside a large checkpoint: missed
+
+The target was 2 s beside 8,000 rewritten blocks. The commit waits for the whole checkpoint. At a load average of 125 to 161, with four threads:
+
+| Blocks | The checkpoint; the slowest commit, s |
+|---|---|
+| 1,000, on a local file | 1.3; 0.03 |
+| 1,000, `d80cbf3` | 2.9, 2.6, 2.1; 3.0, 2.6, 2.2 |
+| 1,000, applying commits during the sync | 2.0, 2.5, 2.6; 2.2, 2.5, 2.6 |
+| The same with eight threads | 2.0; 2.1 |
+| 3,000 | 6.7; 6.8 |
+| 1,000, `ALTER TYPE`: the statement, then its commit by checkpoint | 0.5, then 2.2; 2.2 |
+
+Neither attempt gains beyond the noise. DuckDB's own work is about 0.9 ms of CPU time for each block, and a local checkpoint of 8,000 blocks takes 3.1 s on an idle machine. So only a
+commit *during* the checkpoint can meet the target. That is DuckDB's `.wal.checkpoint`, which [fails for some tables with keys](duckdb-faults/foreign_key_fails_during_checkpoint.py), and was not built for the others.
+Admitting commits during an `ALTER`'s statement would not shorten the longer wait for its checkpoint.
 
 ## Tests that changed with it
 

@@ -61,3 +61,6 @@ Silence counts only in polls that succeed, at most 0.75 s for each. It takes 6 s
 | Closes | 1.1 to 1.3 s | 1.3 to 1.5 s |
 
 No takeover followed 20 s of 50% or 90% throttling, of an outage, or of an outage of writes.
+
+The target is now 8 s. With [a shorter open](short-lived-writers.md), three runs of `--scale 0.1 --time-scale 0.1` at a load average of 151 took 7.7 to 7.8 s to the open, and 8.1 to 8.2 s to the first commit,
+so that machine missed it. After a close, the open took 0.9 to 1.0 s. Of the 8 s, 6 are the timeout, and up to 1.2 the two polls at its ends. A shorter timeout was not tried.

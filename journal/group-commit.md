@@ -55,5 +55,6 @@ WAL flushed by the next commit. Its clients repeat the order of the C++ calls, a
 - **One allowlist.** The writer's list decides what may enter a WAL. `unreplayable_alters.cpp` judges a foreign WAL by DuckDB's parsed expressions, and
   the mount's inspector by its bytes. Either of the other two, in place of the second, would refuse stored WALs that open today.
 - **One scan of the undo buffer.** The route has one summary, and a row commit skips two scans of catalog entries. Conflicts, sizes and validation
-  still scan it themselves. An insert's undo buffer is empty until its commit. The cost for updates was not measured.
+  still scan it themselves. An insert's undo buffer is empty until its commit. For updates of two columns in 1,950 vectors, a commit took 50 ms of CPU time, of which
+  `perf` put 4 ms in the loop of all those scans. They run at different times, before and under the permit, so they were not merged. One is now skipped unless another commit has overlapped.
 - The list of a checkpoint's members, and the loop that retries it, are still C++.

@@ -64,6 +64,22 @@ The last two rows were measured at the end of each run, behind 8, 22 and 22 MiB 
 | Uploading a block's difference | [Built earlier](deltas.md), and not again: it cut the upload 10 times at first, and 4 times after 16 checkpoints. It needs a new format, bases in collection, `verify` and `restore`, and a compaction that does not scan |
 | Keeping new entries apart | Rejected by reading. The file must open in stock DuckDB, whose checkpoint stores one complete ART for each index, and whose WAL has no entry for keys alone |
 
+## The potential of both designs
+
+Stock DuckDB on a local file, with these keys at 10 million rows and a checkpoint for each 150,000 rows, which is 16 MiB of WAL. A sample of 300 changed blocks was compressed
+with Zstandard at level 1, alone and as the XOR with its most similar older block. The last column adds 26 MB for the WAL and the other columns, which is an estimate.
+
+| Stored form | MB in checkpoint 1; 4; 8 | Uploaded per byte |
+|---|---|---|
+| Whole blocks | 203; 217; 230 | 13.6 to 15.2 |
+| The difference from the previous checkpoint | 9.8; 10.0; 9.7 | 2.1, plus 12.5 divided by the length of a chain |
+| The difference from one fixed base | 9.8; 23; 45 | About 4.5, with a new base in each ninth checkpoint |
+| Only the new entries, as indexes of their own | 4.8 | 1.8, plus their merges |
+
+So one base misses the target, and chains meet it only from a length of about 14. A cache miss would then read up to 14 objects for one block, and collection, branches and replication would have to follow
+each chain. Neither was built. Separate indexes have the best ratio, but stock DuckDB would have to rebuild or ignore them. The growing threshold stays the only way to the target, and
+stays off: it raises the staleness p99 by 0.65 s, and earlier releases can still read such a volume.
+
 ## What remains
 
 The cost follows the change only up to the cap. Beyond 10 million rows the ratio rises with the index again, at an eighth of the earlier

@@ -51,6 +51,11 @@ and now meet it. The profile is flat: the one append is 19%, the socket 11%, pag
 - **No replay on the standby.** The next advance would replay two commits, so the total stays.
 - **Sharing the appended segments between the replicas.** A replay would change memory that the other's queries read.
 
+## Faults inside the row loop
+
+The loop reads no data block, so the tests that block such a read reach only DuckDB's replay. It does load a column's metadata at its first update. `tests/extension/test_fault_row_replays.py`
+holds that download after the same commit has updated another table, and then adds a read error, a killed daemon, five kinds of exit and a fork. They found no fault.
+
 ## What remains
 
 A commit that has both scattered updates and a schema change or a bulk append still reads their blocks, as does each commit of an
