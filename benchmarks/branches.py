@@ -23,7 +23,9 @@ def _run_command(context: Context, *arguments: str) -> tuple[float, float, float
     """Return the seconds, the uploaded megabytes and the downloaded megabytes."""
     context.store.reset_counters()
     started_at = time.monotonic()
-    run_pailfs(*arguments, environment=context.store.get_environment("command")).check_returncode()
+    result = run_pailfs(*arguments, environment=context.store.get_environment("command"))
+    if result.returncode != 0:
+        raise RuntimeError(f"pailfs {' '.join(arguments)} failed: {result.stderr}")
     return time.monotonic() - started_at, *context.count_traffic("command")[1:]
 
 

@@ -72,6 +72,7 @@ impl Volume {
                 Manifest { version: Version(counter), epoch: Epoch(counter), ..Default::default() };
             return Ok((last.create_tombstone(writer_id), lost.condition));
         }
+        self.check_no_created_branches().await?;
         let inactive_version = self.find_inactive_version(|_| Ok(())).await?;
         let (manifest, etag) = self.read_manifest().await?;
         check_inactive_version(&manifest, inactive_version)?;

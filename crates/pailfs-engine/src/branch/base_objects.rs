@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use pailfs_store::{ObjectInfo, Store};
+use pailfs_store::{ObjectInfo, Store, StoreError};
 
 use crate::format::{Base, ObjectId, VolumeId, find_base};
 use crate::{Error, Options, Result, Volume};
@@ -51,6 +51,26 @@ impl Volume {
             Some(base) => Cow::Owned(store.with_prefix(&base.prefix)?),
             None => Cow::Borrowed(store),
         })
+    }
+
+    /// Fails at once if the store refuses the reads of a base. A read of data would wait for the sync
+    /// timeout, in case the credentials are renewed.
+    pub(crate) async fn check_base_access(&self) -> Result<()> {
+        let read_pin = async |base: &Base| match self
+            .store
+            .with_prefix(&base.prefix)?
+            .get(&base.pin_key)
+            .await
+        {
+            Err(StoreError::Rejected(cause)) => Err(StoreError::Rejected(format!(
+                "this branch shares the objects of {}, and needs the right to read them: {cause}",
+                self.format_url(&base.prefix)
+            ))),
+            // The reads of data wait through an outage, and report a missing object.
+            _ => Ok(()),
+        };
+        try_join_all(Vec::from_iter(self.get_bases().iter().map(&read_pin))).await?;
+        Ok(())
     }
 
     /// Returns the error for the object `id`, which a manifest names and the bucket lacks.

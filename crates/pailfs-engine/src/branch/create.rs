@@ -115,8 +115,7 @@ impl BranchPlan {
         }
     }
 
-    /// Lets the first writer open without a timeout. A heartbeat in `replaced`, which was read before
-    /// the call, can be that writer's, so it is replaced only after a confirmation of the epoch.
+    /// Lets the first writer open without a timeout. A late PUT replaces no heartbeat but `replaced`.
     async fn announce_close(&self, manifest: &Manifest, replaced: Option<Object>) -> Result<()> {
         let heartbeat = Heartbeat {
             writer_id: manifest.writer_id.0,
@@ -125,10 +124,8 @@ impl BranchPlan {
             last_manifest: Some(OwnerRecord::new(manifest)),
             ..Heartbeat::default()
         };
-        if replaced.is_none() || self.branch.read_manifest().await?.0.epoch == manifest.epoch {
-            let condition = Condition::from_object(replaced);
-            self.branch.store.put_if(HEARTBEAT_KEY, heartbeat.encode(), condition).await?;
-        }
+        let condition = Condition::from_object(replaced);
+        self.branch.store.put_if(HEARTBEAT_KEY, heartbeat.encode(), condition).await?;
         Ok(())
     }
 }

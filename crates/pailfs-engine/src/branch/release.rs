@@ -182,21 +182,32 @@ impl Volume {
         self.connect_related_volume(&parent.prefix)?.release_pin(&pin).await
     }
 
+    /// Fails if a branch exists. Writes nothing, so a deletion that is refused cancels no creation.
+    pub(crate) async fn check_no_created_branches(&self) -> Result<()> {
+        let mut branches = self.check_branches(self.list_dated_pins().await?, None).await?;
+        branches.retain(|branch| !matches!(branch.state, BranchState::Incomplete));
+        refuse_deletion(branches)
+    }
+
     /// Fails if a branch may need this volume's objects. Cancels the creations that are incomplete.
     pub(crate) async fn check_no_branches(&self) -> Result<()> {
         let pins = self.list_dated_pins().await?;
         let release_before = pins.iter().map(|(_, created_at)| *created_at).max();
-        let describe_branch = |BranchInfo { url, pin_key, state, .. }| match state {
-            BranchState::Unknown(error) => format!(
-                "  {url}, which cannot be read ({error}); if it no longer exists, delete this \
-                 volume's object {pin_key}"
-            ),
-            _ => format!("  {url}"),
-        };
-        let branches = self.check_branches(pins, release_before).await?;
-        match branches.is_empty() {
-            true => Ok(()),
-            false => Err(Error::HasBranches(branches.into_iter().map(describe_branch).collect())),
-        }
+        refuse_deletion(self.check_branches(pins, release_before).await?)
+    }
+}
+
+/// Fails with the names of `branches`, unless there is none.
+fn refuse_deletion(branches: Vec<BranchInfo>) -> Result<()> {
+    let describe_branch = |BranchInfo { url, pin_key, state, .. }| match state {
+        BranchState::Unknown(error) => format!(
+            "  {url}, which cannot be read ({error}); if it no longer exists, delete this volume's \
+             object {pin_key}"
+        ),
+        _ => format!("  {url}"),
+    };
+    match branches.is_empty() {
+        true => Ok(()),
+        false => Err(Error::HasBranches(branches.into_iter().map(describe_branch).collect())),
     }
 }

@@ -42,11 +42,11 @@ impl Volume {
         let (disk, keys) = (self.cache.get_disk()?, self.list_part_keys(table));
         let mut body = Vec::new();
         for &key in &keys {
-            body.extend_from_slice(&disk.read_value(self.cache.to_disk_key(key), wait).await?);
+            body.extend_from_slice(&disk.read_value(self.cache.select_disk_key(key), wait).await?);
         }
         if ContentHash::compute(self.get_hash_seed(), &body) != table.hash {
             tracing::warn!("discarding a damaged table of the disk cache");
-            keys.into_iter().for_each(|key| disk.remove(self.cache.to_disk_key(key)));
+            keys.into_iter().for_each(|key| disk.remove(self.cache.select_disk_key(key)));
             return None;
         }
         Some(body.into())

@@ -16,13 +16,13 @@ const TABLE_BATCH_SIZE: usize = 8;
 
 /// Yields the newest entry of each key, in key order, including entries that delete their key.
 pub(crate) struct Scan<'a, K, V> {
-    volume: &'a Volume,
     range: Option<RangeInclusive<K>>,
     /// Oldest layer first.
     cursors: Vec<Cursor<'a, K, V>>,
 }
 
 struct Cursor<'a, K, V> {
+    volume: &'a Volume,
     layer: &'a Layer<K, V>,
     entries: VecDeque<Entry<K, V>>,
     loaded_tables: VecDeque<(String, Arc<Table>)>,
@@ -42,10 +42,22 @@ impl<'a, K: Key, V: Value> Scan<'a, K, V> {
                 None => (&layer.entries[..], &layer.tables[..]),
             };
             let entries = entries.iter().copied().collect();
-            Cursor { layer, entries, loaded_tables: VecDeque::new(), remaining_tables: tables }
+            Cursor {
+                volume,
+                layer,
+                entries,
+                loaded_tables: VecDeque::new(),
+                remaining_tables: tables,
+            }
         };
         let cursors = layers.iter().map(create_cursor).collect();
-        Self { volume, range, cursors }
+        Self { range, cursors }
+    }
+
+    /// Adds the layers of `newer`, which has the same range, and can belong to another volume.
+    pub fn append_scan(mut self, newer: Self) -> Self {
+        self.cursors.extend(newer.cursors);
+        self
     }
 
     pub async fn read_next(&mut self) -> Result<Option<Entry<K, V>>> {
@@ -53,8 +65,8 @@ impl<'a, K: Key, V: Value> Scan<'a, K, V> {
             // A scan of cached tables never waits, and must not monopolize its thread.
             tokio::task::coop::consume_budget().await;
             if self.cursors.iter().any(Cursor::needs_refill) {
-                let (volume, range) = (self.volume, self.range.as_ref());
-                try_join_all(self.cursors.iter_mut().map(|c| c.refill(volume, range))).await?;
+                let range = self.range.as_ref();
+                try_join_all(self.cursors.iter_mut().map(|c| c.refill(c.volume, range))).await?;
             }
             let first_keys = self.cursors.iter().filter_map(|cursor| cursor.entries.front());
             let Some(key) = first_keys.map(|entry| entry.0).min() else { return Ok(None) };

@@ -129,6 +129,7 @@ impl Reader {
         etag: ETag,
         source: Option<&ReopenSource<'_>>,
     ) -> Result<Self> {
+        volume.check_base_access().await?;
         let (holder, confirmed_at) = match stored_version {
             Some(_) => (LeaseHolder::NamedSnapshot, Duration::MAX),
             None => (LeaseHolder::Reader, Duration::ZERO),

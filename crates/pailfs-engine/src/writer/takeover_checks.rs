@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use futures::future::join3;
+use futures::future::{join3, try_join};
 use pailfs_store::Condition;
 
 use super::owner_record::{ReplacedRecord, prepare_owner_record};
@@ -49,7 +49,10 @@ pub(super) async fn run_checks(
         match predecessor.condition {
             // An incomplete listing could have hidden a volume that has lost its manifest.
             Condition::IfAbsent => volume.probe_listing("").await.map(|()| LeaseEtags::new()),
-            _ => volume.check_rollback_except(manifest, &no_leases, |_| false).await,
+            _ => {
+                let check_rollback = volume.check_rollback_except(manifest, &no_leases, |_| false);
+                Ok(try_join(check_rollback, volume.check_base_access()).await?.0)
+            }
         }
     };
     let probe = volume.store.check_conditional_writes();

@@ -59,12 +59,13 @@ impl SnapshotDirectory {
         }
         Some(match self.find_last_version(min_version) {
             Some(copied_version) => format!(
-                "version {version} is a copy of its source's version {copied_version}, which is \
-                 below min_version={min_version}; run `pailfs copy` again, or read the source"
+                "version {version} has the commits of its source, parent or published branch up to \
+                 version {copied_version}, which is below min_version={min_version}; read that \
+                 volume, or repeat `pailfs copy` or `pailfs branch publish`"
             ),
             None => format!(
                 "min_version={min_version} is no version of this volume, which has version \
-                 {version}, or of a source that `pailfs copy` has recorded in it"
+                 {version}, or of a source, a parent or a published branch that it has recorded"
             ),
         })
     }

@@ -82,8 +82,11 @@ impl Volumes {
     }
 
     async fn race_collection(&mut self) {
-        let creation =
-            self.start_creation(VersionSelector::Latest, self.choose_breakpoint(24)).await;
+        let breakpoint = match self.choose_bool() {
+            true => Breakpoint::Before("PUT", "main/branches/"),
+            false => self.choose_breakpoint(24),
+        };
+        let creation = self.start_creation(VersionSelector::Latest, breakpoint).await;
         self.write_files(PARENT, 1.0, true).await;
         self.collect_garbage(PARENT).await;
         let has_succeeded = creation.finish().await;
@@ -279,6 +282,9 @@ pub fn run_branch_race(race: BranchRace, seed: u64) -> Report {
         let faults = FAULT_PROBABILITIES.into_iter().filter(|(fault, _)| *fault != Fault::Crash);
         *world.fault_probabilities.lock() = faults.collect();
         let mut volumes = Volumes::new(world);
+        if matches!(race, BranchRace::Publication) && seed.is_multiple_of(5) {
+            volumes.write_large_file(PARENT).await.expect("the writer has no faults");
+        }
         volumes.write_files(PARENT, 1.0, true).await;
         match race {
             BranchRace::CreationAndCollection => Box::pin(volumes.race_collection()).await,

@@ -16,6 +16,10 @@ use crate::world::World;
 
 const FILE_COUNT: usize = 8;
 const FILE_BYTES: usize = 300;
+/// A file that never changes, and that the model omits.
+const LARGE_FILE_NAME: &str = "large";
+/// With this many shared entries, a publish compares only the layers that differ.
+const LARGE_CHUNK_COUNT: u64 = 800;
 
 /// The content of each file, by name.
 pub(super) type Files = BTreeMap<String, Bytes>;
@@ -82,6 +86,19 @@ impl Volumes {
         commits.find_map(|commit| self.commits.get(&commit)).cloned().unwrap_or_default()
     }
 
+    /// Creates a volume with the large file.
+    pub async fn write_large_file(&self, prefix: &str) -> Result<()> {
+        let directory = WritableDirectory::open(&self.connect_volume(prefix)).await?;
+        let file = directory.create_file(LARGE_FILE_NAME)?;
+        for index in 0..LARGE_CHUNK_COUNT {
+            let offset = file.get_record().grid.get_chunk_range(index).start;
+            file.write_at(offset, Bytes::from_static(b"x")).await?;
+        }
+        file.sync().await?;
+        directory.get_writer().close().await;
+        Ok(())
+    }
+
     /// Opens a writer, which creates an absent volume, and replaces each file with `probability`, and
     /// the first in any case. Without `closes`, the writer crashes. Returns all files.
     pub async fn write_files(&mut self, prefix: &str, probability: f64, closes: bool) -> Files {
@@ -141,7 +158,8 @@ impl Volumes {
         let read = async {
             let reader = Reader::open(&self.connect_volume(prefix)).await?;
             let (snapshot, mut files) = (reader.get_head().snapshot, Files::new());
-            for (name, file) in Namespace::decode(snapshot.get_manifest())?.files {
+            let records = Namespace::decode(snapshot.get_manifest())?.files.into_iter();
+            for (name, file) in records.filter(|(name, _)| name != LARGE_FILE_NAME) {
                 files.insert(
                     name,
                     snapshot.read_chunks(&[file.get_chunk_key(0)]).await?.concat().into(),
