@@ -30,3 +30,29 @@ summary now has the version of the last commit of any kind. It counts only if it
 
 A commit by checkpoint has no version in its own header, and its obsolete WAL is removed by a later sync. So a header is also accepted if the
 database file is unchanged since the branch started.
+
+## Measurements
+
+`scripts/benchmark branches`, on the emulator at 50-150 ms. The machine had a load average near 100, so the times are noisy. Bytes count both directions.
+
+| Creation, with the index of 2 TB; 10 each | Median | Largest | Target |
+|---|---|---|---|
+| Idle parent | 1.11 s, 0.055 MB | 1.30 s, 0.058 MB | 2 s, 4 MB |
+| A commit of 1 MB each second | 1.19 s, 2.15 MB | 1.31 s, 3.19 MB | |
+
+During ingest, the bytes are copies of a manifest that carries a commit inline. One creation reads or writes a manifest up to six times, so it can
+exceed 4 MB if every one of them has 1 MB inline.
+
+| Publishing 210 MB, with the index of 20 GB | Uploaded / changed | Downloaded / changed |
+|---|---|---|
+| Appended blocks | 1.00 | 1.02 |
+| Scattered blocks | 1.00 | 1.07 |
+
+The changed chunks pass through the command, so each crosses the network twice. A copy inside the store would avoid that, and was not tried. The command also
+downloads each table of the index that has a changed key, 1.4 MB for 32,768 chunks: the comparison needs it, and so does the flush at the close.
+
+## What went wrong
+
+- The first publish at the index of 2 TB failed with a missing table. `IndexDifference` read the unshared layers of both sides through one volume, which was
+  right for two versions of one volume. No test had the 32 shared entries for each unshared one that select this path. The simulation now has them.
+- The simulation first missed the mutation that omits the check of the lease. Only one of 24 breakpoints lay between the open and the pin, so half of the seeds now use that one.

@@ -66,7 +66,7 @@ impl<'a, K: Key, V: Value> Scan<'a, K, V> {
             tokio::task::coop::consume_budget().await;
             if self.cursors.iter().any(Cursor::needs_refill) {
                 let range = self.range.as_ref();
-                try_join_all(self.cursors.iter_mut().map(|c| c.refill(c.volume, range))).await?;
+                try_join_all(self.cursors.iter_mut().map(|c| c.refill(range))).await?;
             }
             let first_keys = self.cursors.iter().filter_map(|cursor| cursor.entries.front());
             let Some(key) = first_keys.map(|entry| entry.0).min() else { return Ok(None) };
@@ -91,7 +91,8 @@ impl<K: Key, V: Value> Cursor<'_, K, V> {
             && !(self.loaded_tables.is_empty() && self.remaining_tables.is_empty())
     }
 
-    async fn refill(&mut self, volume: &Volume, range: Option<&RangeInclusive<K>>) -> Result<()> {
+    async fn refill(&mut self, range: Option<&RangeInclusive<K>>) -> Result<()> {
+        let volume = self.volume;
         while self.needs_refill() {
             if let Some((table_key, table)) = self.loaded_tables.pop_front() {
                 self.entries = table.decode_entries(&table_key)?.into();
