@@ -49,6 +49,9 @@ when a lease ends or a named snapshot is deleted. After that a round runs every 
 restore point can have expired, after a new restore point, and after new settings. The poll that finds those moved from 5 minutes to 2, for $0.005 a month.
 The simulation bounds the expiry as it does for an active writer. A fenced writer's late uploads still wait for a round: a listing every 5 minutes would cost $0.04.
 
+Counted from its requests, a dormant writer costs $0.092 a month: $0.052 for the standby's key, $0.009 for the manifest, $0.014 for the lease and $0.017 for the rounds.
+A measurement over one minute misses the last two.
+
 A writer's sync thread starts with a group, and ends after 5 idle seconds. If it cannot start, a waiting caller runs the sync. Failing that commit
 instead would have made an idle writer worse at the limit on threads than it was with a parked thread.
 

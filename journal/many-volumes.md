@@ -94,6 +94,25 @@ A release without the header is served the volume in which it has a record. The 
 - The volume held its peer source, which held the volume. That cycle was harmless only while the process ended with its volume.
 - In a burst, a client that the listing lacks gets no GET. Hedged GETs had exceeded the bound on those requests.
 
+## 2,000 volumes, and 14,000 attaches
+
+One run of `many-databases --scale 2`, on 8 cores that a compiler and tests shared, at a load average of 110 to 150. A hard limit of 20,000 descriptors
+admits 2,500 volumes, so the limit of 16,384 has not been reached.
+
+| | 1,000, above | 2,000 |
+|---|---|---|
+| Create and open the writers; open the readers; close the writers, s | 27.5; 10.3; 46.8 | 61; 34; 133 |
+| Memory for each database, MiB | 3.1 | 2.1 |
+| Threads of both daemons; of both DuckDB processes, while dormant | 46; not recorded | 38; 105 |
+| Request p99 of an active database, ms | 6.9 | 1,192 |
+| All answer after the readers' daemons are killed, s | 4.8 | 52 |
+
+Memory and the writers' opens are linear. The other times are not, and the run cannot tell the product from the load: it needs a repetition on an idle machine.
+Its idle period cost $0.19 a month and 0.19 cores. That period starts after 90 s, before the readers' leases are released and the writers' rounds have ended.
+
+A readers' daemon with `--memory-limit=16MiB` had 23.4 MiB after 2,000 attaches and detaches, and 24.5 MiB after 14,000, with no further descriptor. That is 100 bytes
+for each, mostly in one step. Its cause was not found.
+
 ## Not done
 
 - There is no limit on the requests of all volumes together, apart from the bytes of their transfers.

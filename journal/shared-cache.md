@@ -177,3 +177,6 @@ release answers it, where an unknown path would close the connection. A group se
 | After | 207; 120; 174 | 125/244 | 114 |
 
 The first poll after a commit comes early only in a large group. A writer that is a member does not announce its commits, which would help a small one.
+
+`scripts/benchmark peer-notices` repeats that. With [one port for all volumes](many-volumes.md#one-peer-port), one run at a load average of 110 took 8.6 requests for each
+member to join, and had a staleness of 132/436 ms, which includes its sampling from one Python thread.
