@@ -49,3 +49,15 @@ that alternates `217cbbd` and the build with reuse, at a load average of 35 to 7
 It misses the target of 0.5, and in three of four runs the limit of 1.2 for a first execution.
 With repeats, the medians of `exception search` and `running invoice` rose by 40 to 60%. The likely cause is that they still build indexes in a run of 9 s:
 requested alone, and so more often, each took half the time that it took with `pailfs_reuse = false`.
+
+## Why the rate search was far below the CPU time's bound
+
+It gave `217cbbd` 8 requests a second for each core at 16 ms of CPU time a request, and its successor 55 at 8 ms. An earlier benchmark had given `217cbbd` 85.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The first step was a bound | It includes every reader's first index builds. It failed narrowly in both runs of 55, and later steps had 41 and 26 ms | Its failure no longer limits the search, which has one more step |
+| The windows are long | A tenth of the requests scan 6.7 million rows, against 3% in the earlier benchmark. In `217cbbd` they take 39 ms of CPU time, and `max` another 24 for a twentieth. The p99 of one request's CPU time is 54 ms, so three overlapping ones exceed 70 ms on two cores | None: that is the workload |
+| A checkpoint decides the p99 | For a second after it, the readers use 20 to 60% more CPU time, mostly to open replicas and to rebuild the copies of rewritten columns. The worst latencies of four steps in five were there | None. `--time-scale 0.3` has a checkpoint in 9 s instead of 20, so use at least 0.7 |
+
+With `--time-scale 0.3`, the p99 at 15 requests a second is also the second slowest of 135 requests.

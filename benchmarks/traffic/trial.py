@@ -15,7 +15,7 @@ from zinfandel.summary import compute_percentile
 RATE_METRIC = "rate per core at a p99 of 70 ms"
 P99_LIMIT_SECONDS = 0.07
 _DURATION_SECONDS = 30
-_SEARCH_STEP_COUNT = 5
+_SEARCH_STEP_COUNT = 6
 # The utilization at which the search expects the limit.
 _EXPECTED_UTILIZATION = 0.6
 
@@ -73,18 +73,19 @@ class Trial:
     ) -> tuple[float, Phase]:
         """Returns the highest rate that passed and its phase, or 0 and the last phase."""
         rate, passed_rate, failed_rate, best_phase = self.request_rate, 0.0, math.inf, None
-        for _ in range(_SEARCH_STEP_COUNT):
+        for step_index in range(_SEARCH_STEP_COUNT):
             phase = self._run_phase(readers, rate)
             p99_seconds = compute_percentile(figures.list_latencies(phase), 99)
             steps = report.parameters.setdefault(f"{subject} (rate, p99 ms)", [])
             steps.append((round(rate), round(1000 * p99_seconds)))
             if p99_seconds <= P99_LIMIT_SECONDS:
                 passed_rate, best_phase = rate, phase
-            else:
+            elif step_index > 0:
+                # New readers build their indexes in the first step, so its failure is no bound.
                 failed_rate = rate
             if failed_rate == math.inf:
                 expected = _EXPECTED_UTILIZATION * cpu_count / figures.compute_cpu_seconds(phase)
-                rate = max(1.3 * rate, expected)
+                rate = max(1.3 * passed_rate, expected)
             else:
                 rate = math.sqrt(passed_rate * failed_rate) if passed_rate else rate / 2
         return passed_rate, best_phase or phase
