@@ -51,7 +51,8 @@ An idle task is skipped only if its sink needs no batch index. Without that rule
 A `timerfd` delivers late wake-ups. A condition variable would wake its thread for every statement. A task on another thread, such as the read of a block, delivers them at once.
 
 I first used one delay of 2 ms. On a busy machine preemption exceeds that, and a delay of 10 ms saved another 6% (4.09 to 3.83; 2.77 to 2.62). But each long statement would wait that long. So the delay now
-follows the work of earlier statements with the same text, apart from literals: 8 ms if that was at most 5 ms, none from 20 ms, and otherwise 2 ms. The price is latency on idle cores: a statement with 5 ms of work
+follows the work of earlier statements with the same text, apart from literals: 8 ms if that was at most 5 ms, none from 20 ms, and otherwise 2 ms. An unknown text has none: a new reader's first executions took as much CPU time as those of `217cbbd`
+(209 and 210 ms for nine panels), so their longer wall time was most likely this delay. The price is latency on idle cores: a statement with 5 ms of work
 no longer finishes in about 3, and a long one of a usually short shape loses up to 8 ms.
 
 ## `min` and `max`
@@ -72,7 +73,7 @@ so the last one gives an optional filter. It does nothing for a column that is u
 | Idea | Evidence |
 |---|---|
 | A pool of connections | A connection costs 6 µs in a loop, and 2% of a request's samples, much of it glibc's deferred `malloc_consolidate`, which would only move. That does not justify the risk of a leaked session |
-| Reuse of plans | Binding and optimizing are 20% of a request. But a plan embeds its parameters and the replica's statistics, so it is valid only where the result cache already answers |
+| Reuse of plans | Binding and optimizing are 20% of a request. I took a plan to be valid only for its parameters. [Plan templates](plan-templates.md) have since refuted that |
 | Skipping other passes | No pass exceeds 2.3%, and those that cannot apply total about 1%. Skipping compressed materialization would change the keys of partial aggregates |
 | No read-ahead | `read_ahead_depth=0` saves 3 to 6%, but a scan does not know in advance that its blocks are in memory |
 | The extension's own hooks | No hook exceeded 1.1% of a trivial request. That one split an empty setting, and is fixed |
@@ -83,4 +84,4 @@ so the last one gives an optional filter. It does nothing for a column that is u
 All but `extremes` redirect calls in the host's DuckDB library, so they have no effect in a statically linked host such as the CLI.
 
 A build without the safety rules of parsing, extremes, skipped tasks and the snapshot statement failed the matching cases of `tests/extension/test_request_cost.py`. No test covers remote catalogs, other grammars,
-or a client that only polls.
+or a client that only polls: each needs another extension or a C client.

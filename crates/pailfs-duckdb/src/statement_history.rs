@@ -8,8 +8,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const SLOT_COUNT: usize = 1024;
-/// Less work means that the result was reused, which says nothing about the next execution.
-const MIN_WORK: Duration = Duration::from_micros(100);
 const MAX_SHORT_WORK: Duration = Duration::from_millis(5);
 const MIN_LONG_WORK: Duration = Duration::from_millis(20);
 const SHORT_WAKEUP_DELAY: Duration = Duration::from_millis(8);
@@ -46,16 +44,15 @@ impl StatementHistory {
         let (wakeup_delay, is_short) = match self.find_estimate(shape) {
             Some(work) if work <= MAX_SHORT_WORK => (SHORT_WAKEUP_DELAY, true),
             Some(work) if work >= MIN_LONG_WORK => (Duration::ZERO, false),
-            _ => (DEFAULT_WAKEUP_DELAY, false),
+            Some(_) => (DEFAULT_WAKEUP_DELAY, false),
+            // A first execution runs as in stock DuckDB.
+            None => (Duration::ZERO, false),
         };
         Prediction { wakeup_delay, is_short }
     }
 
     /// Records the time that all threads have spent in the tasks of a statement.
     pub fn record_work(&self, shape: u64, work: Duration) {
-        if work < MIN_WORK {
-            return;
-        }
         // Cold blocks and preemption inflate single samples, so one sample at most doubles the
         // estimate, and a lower one soon replaces it.
         let estimate = match self.find_estimate(shape) {
@@ -98,11 +95,10 @@ mod tests {
 
     #[test]
     fn delay_follows_the_usual_work() {
-        assert_eq!(predict_after(&[]), DEFAULT_WAKEUP_DELAY);
+        assert_eq!(predict_after(&[]), Duration::ZERO);
         assert_eq!(predict_after(&[10_000]), DEFAULT_WAKEUP_DELAY);
         assert_eq!(predict_after(&[900_000, 1_000]), SHORT_WAKEUP_DELAY);
         assert_eq!(predict_after(&[1_000, 900_000]), SHORT_WAKEUP_DELAY);
         assert_eq!(predict_after(&[3_000, 900_000, 900_000, 900_000]), Duration::ZERO);
-        assert_eq!(predict_after(&[900_000, 30, 30, 30]), Duration::ZERO);
     }
 }
