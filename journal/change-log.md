@@ -2,7 +2,7 @@
 
 ## Problem
 
-`wait_for_change` and the result cache both need to know which tables differ between two versions. A missing table is a stale
+`wait_for_change` needs (as did the [removed result cache](result-cache.md), with the keys of changed rows) to know which tables differ between two versions. A missing table is a stale
 answer. A reader polls each second, and a checkpoint follows its commit at once, so the reader often never sees that commit in a WAL.
 A commit by checkpoint is in no WAL.
 
@@ -50,7 +50,6 @@ These were found by review.
 
 - `tests/extension/test_changed_tables.py` compares the reported tables with those whose content differs, in random histories with
   skipped versions, held replicas and reopened writers. `PAILFS_CHANGE_SEED_COUNT` sets the number of histories; 25 passed.
-- A second random test there compares cached results with the writer's, after changes of single rows in several row groups; 25 seeds passed.
 - With the macro, a new instance with the extension took 26.6 ms of CPU, against 27.7 ms in a build without this feature (medians of 25).
 - The release `217cbbd` read and wrote a volume with summaries. Stock DuckDB opened its export, and two checkpoints removed both summaries.
 
@@ -59,7 +58,6 @@ These were found by review.
 - A WAL has no versions. If one advance spans several, a question about one in the middle gets the tables of all.
 - A commit by checkpoint has the first version in which the reader saw that checkpoint. The writer cannot store it, since an idle
   publish or a compaction can take the next number.
-- A commit that the reader has not seen in a WAL has no keys, so it changes its whole table for the result cache.
 - A writer's versions are taken to be one history: none undoes a commit of another. A restore is a new writer. A command that
   replaces the files several times under one writer id must break that in `PendingStep::prepare`.
 - A call that is nested in an expression pins a snapshot if the reader is the default database.

@@ -66,7 +66,8 @@ while entries are built. Those of the UUID took 2.4 times, before the plan knew 
 ## Wrong guesses
 
 - I took a fetched row of the uncompressed tail for 60 ns. DuckDB pins and unpins a block for each value and each NULL flag, and
-  that was a tenth of a reader's CPU time. Decoding the touched vectors replaced it for busy tenants.
+  that was a tenth of a reader's CPU time. Decoding the touched vectors replaced it for busy tenants, and still took 6% of a reader's samples, mostly for strings.
+  The rows are now gathered from the segments, with one pin for each.
 - I took a scanned value for 2 ns and a built one for 8. They are about 1 and 12, so scans that built took 2 to 3 times as long.
 - The index of a sorted id took 780 kB for each row group, to save 0.15 ms. With the line fit it takes 216 bytes.
 - A replica's replayed row groups have the default size, whatever `ROW_GROUP_SIZE` the writer has.

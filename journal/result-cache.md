@@ -1,5 +1,8 @@
 # The result cache
 
+**Removed.** It saved no CPU time on any benchmark, after the two further attempts at the end of this file. The parent of the commit
+"Remove the result cache" is the last that has it, and `d80cbf3` has the same code. The sections before those attempts describe that design.
+
 ## Problem
 
 About 75% of a dashboard's queries repeat, but only 2 to 3% in one process on one commit, and 7 to 10% on one machine and one commit
@@ -75,3 +78,21 @@ guard: DuckDB wraps a collated comparison in a function, which gives no conditio
 - Conditions from a subquery's value, as in `tenant = (SELECT ...)`. Such a result ends with any change of the table's other filtered rows.
 - Queries with `now()` or `current_date`, and waiting for another process's execution.
 - Scanning the appended rows' keys instead of fetching them, and sending a result with the next lookup. Both would lower the cost of a recording.
+
+## Why it did not pay
+
+- **A hit needs unchanged rows, and the busy tenants' rows change in every commit.** The remaining hits are the cheapest queries.
+- **A recording needs the bound plan,** for its conditions. So it excludes a [plan template](plan-templates.md), which saves a third of a cheap query on nine requests in ten.
+- **In `sliding`, hits hid the repeats from the partial aggregates.** Those are recorded from a query's second planning, and the cache answered that
+  request. The full scans then fell into the measured phase, of only 36 requests.
+
+| Attempt | `sliding --scale 0.2` | `tenants`, one process | `rollups`, four readers that share results |
+|---|---|---|---|
+| 1. Record from an exact text's third or fourth request. A repeated text bypasses its template | 1.07, where it had been 6 | 1.14, with 1% hits | |
+| 2. Record only repeated statements that have no template, which are the costlier ones | | 1.05, with 0.5% hits | 1.14, with 7% hits. The readers' background threads took 2.3 times as long, for the keys of changed rows |
+
+Each figure is CPU time over that of the same build without the cache, from one run at a load average of about 110. `tenants` alternated request by request.
+Refreshing busy entries was not built: it executes a query for each commit and process, and under a tenth of the requests repeat on one commit.
+
+What is lost: on a database that seldom changes, an exact repeat took a quarter of a tiny query's time, and far less of a long one that partial aggregates do not cover.
+The removal also took the daemon's shared results and the change log's keys of rows, about 3,400 lines with their tests.

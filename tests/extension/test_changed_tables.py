@@ -9,7 +9,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.support import get_daemon_pid, get_extension_status
+from e2e.support import get_daemon_pid
 from testkit.mount import pause_process
 
 CREATE_TABLES = """
@@ -236,44 +236,3 @@ def test_random_history_reports_exactly_the_changed_tables(open_writer, open_rea
                 writer = open_writer()
         for version, expected in [history[-1], generator.choice(history)]:
             assert (find_changed_tables(reader, version) or set()) == expected, round_number
-
-
-@pytest.mark.parametrize("seed", range(int(os.environ.get("PAILFS_CHANGE_SEED_COUNT", "1"))))
-def test_keys_of_changed_rows_leave_no_stale_result(open_writer, open_reader, seed):
-    generator, writer, row_count = random.Random(seed), open_writer(), 260_000
-    rows = "SELECT range, hash(range) % 7, 'site ' || range % 5, {'a': 0, 'b': 0}, 1 FROM range"
-    writer.execute(f"""
-        CREATE TABLE events (id BIGINT, tenant INTEGER, doubled AS (2 * id), site TEXT,
-            detail STRUCT(a INTEGER, b INTEGER), amount BIGINT);
-        INSERT INTO events {rows}({row_count}); CHECKPOINT; SET checkpoint_threshold = '1GB'
-    """)
-    filters = [f"tenant = {tenant}" for tenant in range(7)]
-    filters += ["site = 'site 1' AND tenant < 3", "id >= 250_000", "id BETWEEN 123_000 AND 200_000"]
-    queries = [
-        f"SELECT {total} FROM events WHERE {condition}"
-        for condition in filters
-        for total in ["count(*)", "sum(amount)", "sum(detail.b)"]
-    ]
-    reader, cursors = open_reader(), []
-    reader.execute("SET GLOBAL pailfs_reuse_results = true").close()
-    for number in range(2, 22):
-        for _ in range(generator.randint(1, 3)):
-            first_id = generator.randrange(row_count)
-            condition = f"id BETWEEN {first_id} AND {first_id + generator.choice([0, 0, 1, 3000])}"
-            update = f"UPDATE events SET {{}} WHERE {condition}"
-            choices = {
-                f"INSERT INTO events {rows}({first_id}, {first_id + 1})": 3,
-                f"DELETE FROM events WHERE {condition}": 4,
-                update.format(f"amount = {number}"): 3,
-                update.format("amount = NULL"): 1,
-                update.format(f"tenant = {number % 7}"): 2,
-                update.format(f"detail = {{'a': 0, 'b': {number}}}"): 2,
-                update.format("site = 'site 1'") + f"; DELETE FROM events WHERE {condition}": 1,
-                "CHECKPOINT": 1,
-            }
-            writer.execute(generator.choices(list(choices), list(choices.values()))[0])
-        cursors = cursors[-1:] if generator.random() < 0.3 else []
-        cursors.append(reader.cursor(min_version=writer.version))
-        for query in queries:
-            assert cursors[-1].execute(query).fetchall() == writer.execute(query).fetchall(), query
-    assert get_extension_status(reader)["reuse"]["results"]["hit_count"] > 0

@@ -88,7 +88,7 @@ def items_writer(attach):
 
 @pytest.fixture
 def reader(attach, items_writer):
-    return attach("reader").execute("SET pailfs_disabled_reuse = 'results, partials'")
+    return attach("reader").execute("SET pailfs_disabled_reuse = 'partials'")
 
 
 def test_each_kind_of_key_uses_an_index(reader, items_writer):

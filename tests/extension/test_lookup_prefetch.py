@@ -242,7 +242,7 @@ def test_checkpoint_reads_the_blocks_that_it_rewrites_at_once(
 
 
 def test_indexes_and_columns_of_repeated_lookups_are_preloaded(store, attach_cold, local):
-    connection = attach_cold().execute("SET pailfs_disabled_reuse = 'results'")
+    connection = attach_cold()
     store.reset_counters()
     for _ in range(4):
         connection.execute(f"SELECT a FROM items WHERE id = {build_key_list([0])}").fetchall()
@@ -255,7 +255,6 @@ def test_indexes_and_columns_of_repeated_lookups_are_preloaded(store, attach_col
 
 def test_part_of_an_index_that_exceeds_the_cache_is_preloaded(store, attach_cold, local):
     connection = attach_cold(mount_options=["--cache-size=22MiB", "--memory-limit=16MiB"])
-    connection.execute("SET pailfs_disabled_reuse = 'results'")
     store.reset_counters()
     for _ in range(4):
         connection.execute(f"SELECT id FROM items WHERE id = {build_key_list([0])}").fetchall()

@@ -66,7 +66,7 @@ def writer(attach):
 
 @pytest.fixture
 def reader(attach, writer):
-    return attach("reader").execute("SET GLOBAL pailfs_disabled_reuse = 'results'")
+    return attach("reader")
 
 
 def get_counters(reader):
@@ -346,7 +346,6 @@ def test_long_groups_of_one_row_group_can_exceed_the_memory_limit(attach):
     writer = attach("writer", clause="(WRITER, ROW_GROUP_SIZE 32768)").execute("""
         CREATE TABLE pages AS SELECT range % 32768 AS id FROM range(5 * 32768); CHECKPOINT""")
     reader = attach("reader", config={"threads": 1, "memory_limit": "100MB"})
-    reader.execute("SET GLOBAL pailfs_disabled_reuse = 'results'")
     query = """SELECT count(*), sum(total) FROM (SELECT repeat(md5(id::VARCHAR), 100),
         count(*) AS total FROM pages GROUP BY ALL)"""
     assert [compare_answer(reader, writer, query)[1] > 0 for _ in range(2)] == [False, True]
@@ -375,5 +374,5 @@ def test_explain_analyze_shows_the_reuse_unless_it_is_off(reader, writer):
     record_partials(reader, writer, TOTALS)
     plan = fetch_row(reader, f"EXPLAIN (ANALYZE, FORMAT JSON) {TOTALS}")[1]
     assert re.search(rf'"Reused Row Groups": ?"{ROW_GROUP_COUNT}"', plan), plan
-    reader.execute("SET pailfs_disabled_reuse = 'results, partials'")
+    reader.execute("SET pailfs_disabled_reuse = 'partials'")
     assert compare_answer(reader, writer, TOTALS) == (0, 0)

@@ -30,7 +30,7 @@ def create_writer(attach):
 
 @pytest.fixture
 def reader(attach, writer):
-    return attach("reader").execute("SET GLOBAL pailfs_disabled_reuse = 'results, partials'")
+    return attach("reader").execute("SET GLOBAL pailfs_disabled_reuse = 'partials'")
 
 
 def get_counters(connection, lever):
@@ -59,16 +59,20 @@ def test_long_statement_gets_workers_while_its_thread_is_inside_a_task(reader):
             has_two_threads.set()
         return has_two_threads.wait(60)
 
-    # A read of a block would wake the workers by itself.
-    query = "SELECT bool_and({}(id)) FROM items WHERE hash(id) % 50000 = 0"
-    fetch_row(reader, query.format("0 <= "))
     reader.create_function("wait_for_second_thread", wait_for_second_thread, ["BIGINT"], "BOOLEAN")
-    assert fetch_row(reader, query.format("wait_for_second_thread")) == (True,)
+    query = "SELECT bool_and(wait_for_second_thread(id)) FROM items WHERE id % 100000 = 1"
+    # A first execution, and the read of a block, would wake the workers by themselves.
+    has_two_threads.set()
+    for _ in range(REPEAT_COUNT):
+        fetch_row(reader, query)
+    thread_ids.clear()
+    has_two_threads.clear()
+    assert fetch_row(reader, query) == (True,)
 
 
 def test_ordered_result_of_a_short_parallel_scan_is_complete(reader):
     # An equality index would give the scan a single task.
-    reader.execute("SET pailfs_disabled_reuse = 'results, equality'")
+    reader.execute("SET pailfs_disabled_reuse = 'equality'")
     for row_id in range(0, ROW_COUNT, 20_011):
         assert reader.execute("SELECT id FROM items WHERE id = ?", [row_id]).fetchall() == [
             (row_id,)
@@ -133,6 +137,14 @@ def test_repeated_script_has_the_effect_and_the_error_of_stock_duckdb(reader, te
     assert [run_script(reader) for _ in range(REPEAT_COUNT)] == [expected] * REPEAT_COUNT
 
 
+def test_statement_that_another_parser_can_take_is_not_kept(reader):
+    reader.execute("SET allow_parser_override_extension = 'fallback'")
+    counters = get_counters(reader, "parsing")
+    for _ in range(REPEAT_COUNT):
+        assert fetch_row(reader, "SELECT 17") == (17,)
+    assert get_counters(reader, "parsing") == counters
+
+
 def test_parsed_statement_takes_new_parameters(reader):
     for number in range(2 * REPEAT_COUNT):
         query = "SELECT id + $offset FROM items WHERE id = $id"
@@ -158,10 +170,9 @@ EXTREME_QUERIES = [
 ]
 
 
-@pytest.mark.parametrize("disabled_reuse", ["results, partials", "results", ""])
+@pytest.mark.parametrize("disabled_reuse", ["partials", ""])
 def test_extremes_after_updates_and_deletes(reader, writer, disabled_reuse):
     reader.execute(f"SET pailfs_disabled_reuse = '{disabled_reuse}'")
-    reader.execute("SET pailfs_reuse_results = true")
     reader.execute("PREPARE latest AS SELECT max(time) FROM items")
     for statement in [
         "UPDATE items SET value = 1 WHERE id = 200000",

@@ -27,7 +27,7 @@ def test_reuse_is_set_per_connection_and_globally(connection):
     ("statement", "message"),
     [
         ("SET pailfs_reuse = NULL", "true or false"),
-        ("SET pailfs_disabled_reuse = ' Results, result'", 'unknown name "result"; .* results'),
+        ("SET pailfs_disabled_reuse = ' Plans, plan'", 'unknown name "plan"; .* plans'),
         ("SET pailfs_reuse_memory = 'much'", "[Mm]emory"),
         ("SET SESSION pailfs_reuse_memory = '1MB'", "all connections"),
     ],

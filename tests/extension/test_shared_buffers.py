@@ -43,7 +43,7 @@ def items_writer(attach):
 @pytest.fixture
 def reader(attach, items_writer):
     """Has loaded every block of `items`."""
-    reader = attach("reader").execute("SET pailfs_disabled_reuse = 'results, partials'")
+    reader = attach("reader").execute("SET pailfs_disabled_reuse = 'partials'")
     assert fetch_row(reader, SUM_ITEMS) == fetch_row(items_writer, SUM_ITEMS)
     return reader
 

@@ -14,7 +14,6 @@ pub mod opening;
 mod pinned_binary;
 pub mod protocol;
 mod reaper;
-mod result_channel;
 mod session;
 mod snapshot;
 mod thread_check;

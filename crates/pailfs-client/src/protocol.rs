@@ -250,20 +250,6 @@ pub enum Request {
     },
     /// Shows why the writer cannot checkpoint in the daemon's log and status. `None` ends that.
     ReportCheckpointBlocker(Option<String>),
-    /// Returns the payload of the volume's [`Request::StoreResult`] for `key`, as an `Option<Bytes>`.
-    FindResult {
-        /// Identifies the query.
-        key: u128,
-        /// A result of this version is not returned.
-        known_version: u64,
-    },
-    /// Keeps the payload in memory for the volume's readers, while there is room for it.
-    StoreResult {
-        /// Identifies the query.
-        key: u128,
-        /// The version that the query has read. It replaces no result of a later one.
-        version: u64,
-    },
 }
 
 /// All blocks of one column, or of an index's nodes of one type, which lookups read.

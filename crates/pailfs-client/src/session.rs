@@ -11,7 +11,6 @@ use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
-use crate::result_channel::ResultChannel;
 use crate::thread_check::check_thread_wait;
 use crate::writer_group::GroupMembership;
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
@@ -38,7 +37,6 @@ pub struct Session {
     control: Connection,
     failure_reception: Mutex<()>,
     pool: ConnectionPool,
-    pub(crate) result_channel: ResultChannel,
     /// The connections of interrupted writes, whose replies have not been received.
     pending_writes: Mutex<Vec<Connection>>,
     /// Once set, every call fails with it.
@@ -77,7 +75,6 @@ impl Session {
             control,
             failure_reception: Mutex::default(),
             pool: ConnectionPool::new(),
-            result_channel: ResultChannel::default(),
             pending_writes: Mutex::default(),
             failure: OnceLock::new(),
             check_interrupt,

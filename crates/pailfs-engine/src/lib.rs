@@ -43,7 +43,6 @@ mod resources;
 mod retained_chunks;
 mod rollback;
 mod settings_change;
-mod shared_results;
 mod snapshot;
 mod snapshot_listing;
 mod stored_version;

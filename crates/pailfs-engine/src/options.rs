@@ -104,11 +104,6 @@ impl Options {
         self.memory_limit / 4
     }
 
-    /// Only a readers' daemon has results, and it leaves the upload buffer unused.
-    pub(crate) fn get_result_cache_bytes(&self) -> u64 {
-        self.memory_limit / 16
-    }
-
     pub(crate) fn get_upload_buffer_bytes(&self) -> u64 {
         self.memory_limit * if self.is_bulk_transfer { 5 } else { 3 } / 8
     }

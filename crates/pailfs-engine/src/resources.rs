@@ -18,7 +18,6 @@ use crate::download_buffer::DownloadBudgets;
 use crate::fair_budget::FairBudget;
 use crate::fair_cache::FairCache;
 use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table};
-use crate::shared_results::SharedResult;
 use crate::{DiskCache, Options};
 
 const COMPRESSED_CACHE_BYTES: u64 = 4 << 20;
@@ -30,7 +29,6 @@ pub struct SharedResources {
     /// The compressed form of the chunks that peers have recently requested in that form.
     pub(crate) compressed_chunks: FairCache<ContentHash, Bytes>,
     pub(crate) tables: FairCache<ObjectId, Arc<Table>>,
-    pub(crate) results: FairCache<u128, SharedResult>,
     pub(crate) disk: Option<DiskCache>,
     pub(crate) downloads: DownloadBudgets,
     pub(crate) uploads: Arc<FairBudget>,
@@ -68,7 +66,6 @@ impl SharedResources {
             chunks: FairCache::new(options.get_chunk_cache_bytes(has_disk)),
             compressed_chunks: FairCache::new(COMPRESSED_CACHE_BYTES),
             tables: FairCache::new(options.get_table_cache_bytes()),
-            results: FairCache::new(options.get_result_cache_bytes()),
             disk: disk.filter(DiskCache::is_enabled),
             downloads: DownloadBudgets::new(options.get_download_buffer_bytes()),
             uploads: create_budget(options.get_upload_buffer_bytes()),
@@ -95,7 +92,6 @@ impl SharedResources {
     fn set_volume_state(&self, number: u64, is_open: bool) {
         self.chunks.set_volume_state(number, is_open);
         self.tables.set_volume_state(number, is_open);
-        self.results.set_volume_state(number, is_open);
     }
 
     /// Returns the number of a new volume, which is never used again.

@@ -207,15 +207,6 @@ fn record_checkpoint_blocker(server: &Server, message: Option<String>) -> Reply 
     Ok(()).into()
 }
 
-fn find_result(server: &Server, key: u128, known_version: u64) -> Reply {
-    Ok(server.config.volume.find_result(key, known_version)).into()
-}
-
-fn store_result(server: &Server, key: u128, version: u64, payload: Bytes) -> Reply {
-    server.config.volume.store_result(key, version, payload);
-    Ok(()).into()
-}
-
 async fn run_request(
     server: &Server,
     session: &Session,
@@ -241,8 +232,6 @@ async fn run_request(
         Request::RefreshSource { handle, manifest_version } => {
             reader::refresh_source(server, session, handle, manifest_version).into()
         }
-        Request::FindResult { key, known_version } => find_result(server, key, known_version),
-        Request::StoreResult { key, version } => store_result(server, key, version, payload),
         Request::ReportReader(report) => record_reader_report(server, session, report),
         Request::ReportCheckpointBlocker(message) => record_checkpoint_blocker(server, message),
         Request::DigestPrefix { handle, file_id, length } => {

@@ -2,7 +2,6 @@
 
 #include "adapter/default_database.hpp"
 #include "adapter/query_reads.hpp"
-#include "adapter/result_cache.hpp"
 #include "common/background_references.hpp"
 #include "common/cancellation.hpp"
 #include "common/live_contexts.hpp"
@@ -22,7 +21,6 @@ void RegisterStates(ClientContext &context) {
 	RegisterDefaultDatabase(context);
 	RegisterLiveContext(context);
 	RegisterQueryReads(context);
-	RegisterResultState(context);
 	RegisterInvalidationObserver(context);
 }
 

@@ -7,7 +7,6 @@
 #include "adapter/inherited_instances.hpp"
 #include "adapter/plan_cache.hpp"
 #include "adapter/proxy_catalog.hpp"
-#include "adapter/result_cache.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
 #include "adapter/snapshot_binding.hpp"
@@ -195,6 +194,5 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RetainedColumns::RegisterHooks(instance);
 	EnableHashIndexes(instance);
 	RegisterTriggerCopies(instance);
-	RegisterResultCache(instance);
 	RegisterSqlFunctions(loader);
 }

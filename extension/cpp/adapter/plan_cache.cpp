@@ -110,7 +110,7 @@ private:
 	bool TryComputeKey() {
 		try {
 			KeyWriter key;
-			if (WriteNameScope(key, context) == NameScope::UNKNOWN) {
+			if (!TryWriteNameScope(key, context)) {
 				return false;
 			}
 			key.WriteSettings(context);
@@ -277,8 +277,7 @@ bool MayUseTemplate(ClientContext &context, SQLStatement &statement, const Param
 	return statement.type == StatementType::SELECT_STATEMENT && statement.query.size() <= MAX_TEXT_BYTES &&
 	       std::all_of(statement.named_param_map.begin(), statement.named_param_map.end(), has_value) &&
 	       IsReaderConnection(context) && IsReuseEnabled(context, Lever::TEMPLATES) &&
-	       !IsReuseEnabled(context, Lever::RESULTS) && !QueryProfiler::Get(context).IsEnabled() &&
-	       DatabaseManager::Get(context).GetRemoteCatalogCount() == 0;
+	       !QueryProfiler::Get(context).IsEnabled() && DatabaseManager::Get(context).GetRemoteCatalogCount() == 0;
 }
 
 Plan PlanStatement(ClientContext &context, ClientContextLock &lock, unique_ptr<SQLStatement> statement,

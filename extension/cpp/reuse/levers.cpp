@@ -8,10 +8,6 @@ namespace {
 
 constexpr const char *REUSE_SETTING = "pailfs_reuse";
 constexpr const char *DISABLED_SETTING = "pailfs_disabled_reuse";
-// Off by default. A hit takes a quarter of a tiny query's time, but during ingest hits are too rare to save CPU time,
-// and they delay the recording of partial aggregates. It suits queries that repeat exactly between changes of their
-// rows. See journal/comparison-with-217cbbd.md.
-constexpr const char *RESULTS_SETTING = "pailfs_reuse_results";
 constexpr const char *MEMORY_SETTING = "pailfs_reuse_memory";
 
 vector<string> ParseLeverNames(const Value &value) {
@@ -57,10 +53,6 @@ bool IsEnabledIn(SCOPE &scope, Lever lever) {
 	if (scope.TryGetCurrentSetting(REUSE_SETTING, value) && !value.IsNull() && !value.GetValue<bool>()) {
 		return false;
 	}
-	if (lever == Lever::RESULTS &&
-	    (!scope.TryGetCurrentSetting(RESULTS_SETTING, value) || value.IsNull() || !value.GetValue<bool>())) {
-		return false;
-	}
 	if (!scope.TryGetCurrentSetting(DISABLED_SETTING, value) ||
 	    (value.type().id() == LogicalTypeId::VARCHAR && !value.IsNull() && StringValue::Get(value).empty())) {
 		return true;
@@ -75,8 +67,6 @@ void RegisterReuseSettings(DatabaseInstance &instance) {
 	auto &config = instance.config;
 	config.AddExtensionOption(REUSE_SETTING, "Whether pailfs readers reuse the work of earlier queries",
 	                          LogicalType::BOOLEAN, Value::BOOLEAN(true), ValidateSwitch);
-	config.AddExtensionOption(RESULTS_SETTING, "Whether pailfs readers also reuse whole results", LogicalType::BOOLEAN,
-	                          Value::BOOLEAN(false));
 	config.AddExtensionOption(DISABLED_SETTING, "The kinds of reuse that are off, separated by commas",
 	                          LogicalType::VARCHAR, Value(""), ValidateLeverNames);
 	config.AddExtensionOption(MEMORY_SETTING,

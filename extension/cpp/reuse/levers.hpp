@@ -5,26 +5,14 @@
 
 namespace pailfs {
 
-enum class Lever : uint8_t {
-	RESULTS,
-	SHARED_RESULTS,
-	PARTIALS,
-	PLANS,
-	EQUALITY,
-	THREAD,
-	PARSING,
-	EXTREMES,
-	BUFFERS,
-	TEMPLATES
-};
+enum class Lever : uint8_t { PARTIALS, PLANS, EQUALITY, THREAD, PARSING, EXTREMES, BUFFERS, TEMPLATES };
 // The names in `pailfs_disabled_reuse` and in the status, in the order of Lever.
-constexpr const char *LEVER_NAMES[] = {"results", "shared_results", "partials", "plans",   "equality",
-                                       "thread",  "parsing",        "extremes", "buffers", "templates"};
+constexpr const char *LEVER_NAMES[] = {"partials", "plans",    "equality", "thread",
+                                       "parsing",  "extremes", "buffers",  "templates"};
 
 void RegisterReuseSettings(DatabaseInstance &instance);
 
 // Whether `pailfs_reuse` is true for the connection, and `pailfs_disabled_reuse` does not name `lever`.
-// Results also need `pailfs_reuse_results`.
 bool IsReuseEnabled(ClientContext &context, Lever lever);
 // The same by the global settings, for work that belongs to no connection.
 bool IsReuseEnabled(DatabaseInstance &instance, Lever lever);

@@ -97,8 +97,7 @@ bool MayContainParameter(CatalogEntry &entry) {
 
 } // namespace
 
-NameScope WriteNameScope(KeyWriter &key, ClientContext &context) {
-	auto scope = NameScope::PORTABLE;
+bool TryWriteNameScope(KeyWriter &key, ClientContext &context) {
 	for (auto &entry : ListSearchPath(context)) {
 		auto &name = entry.GetCatalog();
 		key.WriteText(entry.ToString());
@@ -108,7 +107,7 @@ NameScope WriteNameScope(KeyWriter &key, ClientContext &context) {
 		auto &manager = DatabaseManager::Get(context);
 		auto database = name == TEMP_CATALOG ? ClientData::Get(context).temporary_objects : manager.GetDatabase(name);
 		if (!database) {
-			return NameScope::UNKNOWN;
+			return false;
 		}
 		if (IsReader(*database)) {
 			key.WriteText("reader");
@@ -118,12 +117,12 @@ NameScope WriteNameScope(KeyWriter &key, ClientContext &context) {
 		// A transaction keeps using a database that another connection has replaced.
 		if (!catalog.IsDuckCatalog() || HasPailfsStorage(*database) ||
 		    manager.GetDatabase(context, name).get() != database.get()) {
-			return NameScope::UNKNOWN;
+			return false;
 		}
 		// Reading the version would fix the snapshot of an explicit transaction earlier than DuckDB does.
 		if (!context.transaction.IsAutoCommit() && !database->IsTemporary() &&
 		    !MetaTransaction::Get(context).TryGetTransaction(*database)) {
-			return NameScope::UNKNOWN;
+			return false;
 		}
 		auto version = catalog.GetCatalogVersion(context).GetIndex();
 		if (version == 0 && (database->IsTemporary() || catalog.InMemory())) {
@@ -133,9 +132,8 @@ NameScope WriteNameScope(KeyWriter &key, ClientContext &context) {
 		key.WriteText("versioned");
 		key.WriteNumber(database->oid);
 		key.WriteNumber(version);
-		scope = NameScope::PRIVATE;
 	}
-	return scope;
+	return true;
 }
 
 void WriteVariables(KeyWriter &key, ClientContext &context, const vector<string> &names) {

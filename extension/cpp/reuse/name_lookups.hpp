@@ -1,7 +1,7 @@
 // Decides whether a statement's text has the meaning that it had when it was last bound.
 //
 // A value may be reused by the text if all of these hold:
-// - its key has the text, the settings and WriteNameScope, and WriteVariables for `NameLookups::variables`;
+// - its key has the text, the settings and TryWriteNameScope, and WriteVariables for `NameLookups::variables`;
 // - NameLookups::IsReusable was true after the binding;
 // - ResolvedNames::AreUnchanged is true now;
 // - the alias names the same volume, and no definition in it has changed. The caller checks that.
@@ -11,17 +11,9 @@
 
 namespace pailfs {
 
-enum class NameScope : uint8_t {
-	// A catalog of the search path can change without notice.
-	UNKNOWN,
-	// The key depends on objects of this instance or connection.
-	PRIVATE,
-	// The key has the same meaning in every process.
-	PORTABLE
-};
-
-// Writes the search path, and the version of each catalog in it except the readers. Pins no replica.
-NameScope WriteNameScope(KeyWriter &key, ClientContext &context);
+// Writes the search path, and the version of each catalog in it except the readers. Pins no replica. Returns false if
+// one of them can change without notice.
+bool TryWriteNameScope(KeyWriter &key, ClientContext &context);
 
 // Writes the values of the variables `names`.
 void WriteVariables(KeyWriter &key, ClientContext &context, const vector<string> &names);

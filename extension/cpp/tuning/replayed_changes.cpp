@@ -3,113 +3,18 @@
 #include "common/tables.hpp"
 #include "common/undo_entries.hpp"
 #include "duckdb/storage/data_table.hpp"
-#include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/delete_info.hpp"
 #include "duckdb/transaction/update_info.hpp"
 #include "pailfs-extension/src/changes/bridge.rs.h"
-#include "tuning/change_keys.hpp"
 #include "tuning/changed_definitions.hpp"
-
-#include <chrono>
-#include <numeric>
 
 namespace pailfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-// A larger group of rows gets no keys.
-constexpr idx_t MAX_ROW_COUNT = 1 << 16;
-// No fetch of keys starts later than this after the end of a replay, so that cache misses delay no version for long.
-constexpr std::chrono::milliseconds FETCH_TIMEOUT {50};
-
 struct TableChanges {
 	idx_t first_appended_row = 0;
-	// Each list stops growing once it exceeds MAX_ROW_COUNT.
-	vector<row_t> deleted_rows;
-	vector<row_t> updated_rows;
-	std::set<uint64_t> updated_columns;
+	bool has_updates_or_deletes = false;
 };
-
-template <class GET_OFFSET>
-void AddRowIds(vector<row_t> &row_ids, idx_t first_row, idx_t count, GET_OFFSET get_offset) {
-	for (idx_t index = 0; index < count && row_ids.size() <= MAX_ROW_COUNT; index++) {
-		row_ids.push_back(NumericCast<row_t>(first_row + get_offset(index)));
-	}
-}
-
-// Returns the keys of each of `columns` in turn, or nothing if there are too many rows or `deadline` has passed.
-vector<int64_t> FetchKeys(DataTable &table, const vector<uint64_t> &columns, vector<row_t> &row_ids,
-                          Clock::time_point deadline) {
-	if (columns.empty() || row_ids.size() > MAX_ROW_COUNT) {
-		return {};
-	}
-	std::sort(row_ids.begin(), row_ids.end());
-	row_ids.erase(std::unique(row_ids.begin(), row_ids.end()), row_ids.end());
-	auto &collection = *table.GetRowGroupCollection();
-	vector<StorageIndex> column_ids;
-	vector<LogicalType> types;
-	for (auto column : columns) {
-		column_ids.emplace_back(column);
-		types.push_back(collection.GetTypes()[column]);
-	}
-	DataChunk chunk;
-	chunk.Initialize(Allocator::DefaultAllocator(), types);
-	TransactionData all_commits(0, VisibilityBound::Before(MAX_COMMIT_ID));
-	vector<int64_t> keys(columns.size() * row_ids.size());
-	for (idx_t start = 0, count = 0; start < row_ids.size(); start += count) {
-		// Distant rows are fetched separately, since each can be a cache miss.
-		auto end = std::lower_bound(row_ids.begin(), row_ids.end(), row_ids[start] + row_t(STANDARD_VECTOR_SIZE));
-		count = NumericCast<idx_t>(end - row_ids.begin()) - start;
-		if (Clock::now() > deadline) {
-			return {};
-		}
-		ColumnFetchState state;
-		state.fetch_type = FetchType::FORCE_FETCH;
-		chunk.Reset();
-		collection.Fetch(all_commits, chunk, column_ids,
-		                 Vector(LogicalType::ROW_TYPE, data_ptr_cast(&row_ids[start]), count), count, state);
-		if (chunk.size() != count) {
-			return {};
-		}
-		for (idx_t index = 0; index < columns.size(); index++) {
-			ComputeChangeKeys(chunk.data[index], count, &keys[index * row_ids.size() + start]);
-		}
-	}
-	return keys;
-}
-
-void ReportTable(ReplayReport &report, DuckTableEntry &table, TableChanges &changes, Clock::time_point deadline) {
-	auto name = rust::String::lossy(FindTableName(table));
-	auto &storage = table.GetStorage();
-	auto &types = storage.GetRowGroupCollection()->GetTypes();
-	vector<uint64_t> columns;
-	// The earlier values of an updated column are gone.
-	for (auto column : list_watched_columns(name)) {
-		if (column < types.size() && HasChangeKeys(types[column]) && !changes.updated_columns.count(column)) {
-			columns.push_back(column);
-		}
-	}
-	auto add_rows = [&](vector<row_t> &row_ids, const vector<uint64_t> &updated_columns) {
-		if (row_ids.empty()) {
-			return;
-		}
-		try {
-			auto keys = FetchKeys(storage, columns, row_ids, deadline);
-			report.add_rows(name, {updated_columns.data(), updated_columns.size()}, {columns.data(), columns.size()},
-			                {keys.data(), keys.size()});
-		} catch (std::exception &) {
-			report.add_table(name);
-		}
-	};
-	// Without keys, one row stands for all.
-	auto appended_count = storage.GetNextRowId() - changes.first_appended_row;
-	vector<row_t> appended_rows(MinValue<idx_t>(appended_count, columns.empty() ? 1 : MAX_ROW_COUNT + 1));
-	std::iota(appended_rows.begin(), appended_rows.end(), NumericCast<row_t>(changes.first_appended_row));
-	add_rows(appended_rows, {});
-	add_rows(changes.deleted_rows, {});
-	add_rows(changes.updated_rows, vector<uint64_t>(changes.updated_columns.begin(), changes.updated_columns.end()));
-}
 
 uint64_t CountRows(const vector<reference<DuckTableEntry>> &tables) {
 	uint64_t row_count = 0;
@@ -161,15 +66,10 @@ void ReplayedChanges::RecordCommit(DuckTransaction &transaction) {
 	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
 		if (type == UndoFlags::UPDATE_TUPLE) {
 			auto &update = *reinterpret_cast<UpdateInfo *>(payload);
-			auto &changes = new_changes->tables[&update.table->GetStorage()];
-			changes.updated_columns.insert(update.column_index);
-			AddRowIds(changes.updated_rows, update.row_group_start + update.vector_index * STANDARD_VECTOR_SIZE,
-			          update.N, [rows = update.GetTuples()](idx_t index) { return rows[index]; });
+			new_changes->tables[&update.table->GetStorage()].has_updates_or_deletes |= update.N > 0;
 		} else if (type == UndoFlags::DELETE_TUPLE) {
 			auto &deletion = *reinterpret_cast<DeleteInfo *>(payload);
-			AddRowIds(new_changes->tables[&deletion.table->GetStorage()].deleted_rows, deletion.base_row,
-			          deletion.count,
-			          [&](idx_t index) { return deletion.is_consecutive ? index : deletion.GetRows()[index]; });
+			new_changes->tables[&deletion.table->GetStorage()].has_updates_or_deletes |= deletion.count > 0;
 		}
 	});
 }
@@ -195,14 +95,13 @@ void ReplayedChanges::SubmitReport(bool is_wal_unreliable) {
 		for (auto &name : changes->definitions.names) {
 			report->add_table(rust::String::lossy(name));
 		}
-		auto deadline = totals.has_definition_change ? Clock::time_point::min() : Clock::now() + FETCH_TIMEOUT;
 		for (DuckTableEntry &table : tables) {
 			auto &storage = table.GetStorage();
 			auto &rows = changes->tables[&storage];
 			auto appended_count = storage.GetNextRowId() - rows.first_appended_row;
 			totals.has_bulk_load |= appended_count >= storage.GetRowGroupSize();
-			if (appended_count > 0 || !rows.deleted_rows.empty() || !rows.updated_rows.empty()) {
-				ReportTable(*report, table, rows, deadline);
+			if (appended_count > 0 || rows.has_updates_or_deletes) {
+				report->add_table(rust::String::lossy(FindTableName(table)));
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 // Reports what a replica's new commits change to the reader's change log. See `pailfs_duckdb::changes`.
 //
-// A commit only records row ids. Their keys are fetched at the end of the replay, and appended rows are found by the
-// tables' sizes, since a bulk load leaves no trace in its transaction.
+// Appended rows are found by the tables' sizes, since a bulk load leaves no trace in its transaction.
 #pragma once
 
 #include "common.hpp"

@@ -3,8 +3,8 @@
 #![expect(unsafe_code, reason = "cxx generates `extern` functions")]
 
 use super::{
-    ChangeWait, ReplayReport, create_replay_report, find_known_position, hash_change_key,
-    list_watched_columns, record_commit_changes, start_change_wait, submit_replay_report,
+    ChangeWait, ReplayReport, create_replay_report, find_known_position, record_commit_changes,
+    start_change_wait, submit_replay_report,
 };
 
 #[cxx::bridge(namespace = "pailfs")]
@@ -43,22 +43,11 @@ pub(crate) mod ffi {
     extern "Rust" {
         /// Returns false if this thread's replay needs no report.
         fn find_known_position(position: &mut ReplayPosition) -> bool;
-        fn list_watched_columns(table: &str) -> Vec<u64>;
-        fn hash_change_key(bytes: &[u8]) -> i64;
 
         type ReplayReport;
         fn create_replay_report() -> Box<ReplayReport>;
         fn set_names(self: &mut ReplayReport, names: Vec<String>);
-        /// Adds a table of which any row can have changed.
         fn add_table(self: &mut ReplayReport, table: &str);
-        /// `keys` has those of all rows for each of `columns` in turn.
-        fn add_rows(
-            self: &mut ReplayReport,
-            table: &str,
-            updated_columns: &[u64],
-            columns: &[u64],
-            keys: &[i64],
-        );
         fn submit_replay_report(report: Box<ReplayReport>, totals: ReplayTotals);
 
         /// See [`pailfs_duckdb::changes::CommitChanges`].

@@ -6,9 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_duckdb::changes::{
-    self, ChangedRows, ColumnKeys, CommitChanges, hash_change_key, list_watched_columns,
-};
+use pailfs_duckdb::changes::{self, CommitChanges};
 use pailfs_duckdb::reader;
 
 use self::bridge::ffi::{ChangeWaitResult, ReplayPosition, ReplayTotals};
@@ -35,17 +33,7 @@ impl ReplayReport {
     }
 
     fn add_table(&mut self, table: &str) {
-        self.0.tables.insert(table.to_owned(), None);
-    }
-
-    fn add_rows(&mut self, table: &str, updated_columns: &[u64], columns: &[u64], keys: &[i64]) {
-        let row_count = keys.len().checked_div(columns.len()).unwrap_or(0).max(1);
-        let columns = (columns.iter().zip(keys.chunks(row_count)))
-            .map(|(&column, keys)| ColumnKeys::new(column, keys.to_vec()));
-        if let Some(groups) = self.0.tables.entry(table.to_owned()).or_insert(Some(Vec::new())) {
-            let updated_columns = updated_columns.to_vec();
-            groups.push(ChangedRows { updated_columns, columns: columns.collect() });
-        }
+        self.0.tables.insert(table.to_owned());
     }
 }
 

@@ -1,7 +1,6 @@
 //! The calls between `cpp/reuse` and [`pailfs_duckdb::reuse`].
 
 pub(crate) mod bridge;
-mod results;
 
 use bridge::ffi::{MemoryHost, ReuseKey, ReusedValue};
 use cxx::SharedPtr;

@@ -10,7 +10,6 @@
 //!   neither source proves counts as a change of every table and definition.
 //! - A version is in the log before a transaction can pin it.
 
-mod changed_rows;
 mod checkpoint_summary;
 mod commit_tracker;
 mod log;
@@ -18,13 +17,10 @@ mod recording;
 #[cfg(test)]
 mod tests;
 
-pub use changed_rows::{ChangedRows, ColumnKeys, Condition, ScanDependency, hash_change_key};
 pub use checkpoint_summary::is_checkpoint_of_version;
 pub(crate) use checkpoint_summary::{CheckpointSummary, read_headers};
 pub use commit_tracker::{CommitChanges, CommitTracker};
+pub(crate) use log::Step;
 pub use log::{Change, ChangeLog};
-pub(crate) use log::{Step, TableChange};
 pub(crate) use recording::record_replay;
-pub use recording::{
-    ReplayPosition, ReplayReport, find_known_position, list_watched_columns, submit_report,
-};
+pub use recording::{ReplayPosition, ReplayReport, find_known_position, submit_report};

@@ -1,10 +1,7 @@
 //! Passes the changes of a replay from the host to the reader's background thread, which runs it.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-
-use super::{ChangeLog, ChangedRows};
+use std::collections::BTreeSet;
 
 /// How far a replica has replayed its WAL. Replicas of one version have equal positions.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -26,14 +23,13 @@ pub struct ReplayReport {
     pub has_bulk_load: bool,
     /// Whether a catalog entry was created, altered or dropped.
     pub has_definition_change: bool,
-    /// The changed tables and views, with their changed rows if those are known.
-    pub tables: BTreeMap<String, Option<Vec<ChangedRows>>>,
+    /// The changed tables and views.
+    pub tables: BTreeSet<String>,
     /// All tables and views, after the first replay of a replica.
     pub names: Option<BTreeSet<String>>,
 }
 
 struct Recording {
-    log: Arc<ChangeLog>,
     known_position: ReplayPosition,
     report: Option<ReplayReport>,
 }
@@ -45,11 +41,10 @@ thread_local! {
 /// Runs `advance`, and returns the report of its replay, if it has had one. The report omits the
 /// commits up to `known_position`.
 pub(crate) fn record_replay<T>(
-    log: &Arc<ChangeLog>,
     known_position: ReplayPosition,
     advance: impl FnOnce() -> T,
 ) -> (T, Option<ReplayReport>) {
-    RECORDING.set(Some(Recording { log: log.clone(), known_position, report: None }));
+    RECORDING.set(Some(Recording { known_position, report: None }));
     let result = advance();
     (result, RECORDING.take().and_then(|recording| recording.report))
 }
@@ -58,12 +53,6 @@ pub(crate) fn record_replay<T>(
 pub fn find_known_position() -> Option<ReplayPosition> {
     // A writer can replay in an exit handler, after the thread-local value is destroyed.
     RECORDING.try_with(|recording| Some(recording.borrow().as_ref()?.known_position)).ok()?
-}
-
-/// Returns the columns of `table` whose keys the report should have.
-pub fn list_watched_columns(table: &str) -> Vec<u64> {
-    let list = |recording: &Recording| recording.log.list_watched_columns(table);
-    RECORDING.with_borrow(|recording| recording.as_ref().map(list)).unwrap_or_default()
 }
 
 /// Ends this thread's replay.

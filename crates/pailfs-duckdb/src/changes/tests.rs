@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use super::log::{MAX_KEY_COUNT, MAX_STEP_COUNT};
+use super::log::MAX_STEP_COUNT;
 use super::*;
 use crate::database_file::compute_checksum;
 use crate::version_series::SERIES_LENGTH;
@@ -17,13 +17,12 @@ fn create_log() -> ChangeLog {
     log
 }
 
-fn add_change(log: &ChangeLog, version: u64, table: &str, rows: Option<ChangedRows>) {
-    let change = TableChange { version, rows: rows.map(|rows| vec![rows]) };
+fn add_change(log: &ChangeLog, version: u64, table: &str) {
     let step = Step {
         start_version: version - 1,
         end_version: version,
         is_continuous: true,
-        tables: [(table.to_owned(), change)].into(),
+        tables: [(table.to_owned(), version)].into(),
         ..Step::default()
     };
     log.add_step(step, None);
@@ -33,26 +32,17 @@ fn find_tables(log: &ChangeLog, after_version: u64) -> Option<BTreeSet<String>> 
     log.find_change(after_version).map(|change| change.tables)
 }
 
-fn create_scan(read_columns: &[u64], conditions: &[(u64, i64, i64)]) -> [ScanDependency; 1] {
-    let create = |&(column, low, high)| Condition { column, ranges: vec![(low, high)] };
-    let conditions = conditions.iter().map(create).collect();
-    [ScanDependency { table: "a".into(), read_columns: read_columns.to_vec(), conditions }]
-}
-
 #[test]
 fn reports_the_tables_that_changed_after_a_version() {
     let log = create_log();
-    add_change(&log, 11, "a", None);
-    add_change(&log, 12, "c", None);
+    add_change(&log, 11, "a");
+    add_change(&log, 12, "c");
     assert_eq!(find_tables(&log, 12), None);
     assert_eq!(find_tables(&log, 11), Some(create_names(&["c"])));
     assert_eq!(find_tables(&log, 10), Some(create_names(&["a", "c"])));
     for unknown_version in [0, 9, SERIES_LENGTH + 11] {
         assert_eq!(find_tables(&log, unknown_version), Some(create_names(&["a", "b", "c"])));
     }
-    let scan = create_scan(&[0], &[]);
-    assert!(log.may_have_changed(10, 11, &scan) && log.may_have_changed(12, 13, &scan));
-    assert!(log.may_have_changed(9, 10, &[]) && !log.may_have_changed(11, 12, &scan));
 }
 
 #[test]
@@ -72,39 +62,15 @@ fn a_step_across_writers_covers_only_its_ends() {
     log.add_step(Step { first_covered_version: 20, ..step }, None);
     assert_eq!(find_tables(&log, 10), None);
     assert_eq!(find_tables(&log, 15), Some(create_names(&["a", "b"])));
-    assert!(!log.may_have_changed(10, 20, &[]));
-    assert!(log.may_have_changed(10, 15, &[]) && log.may_have_changed(15, 20, &[]));
 }
 
 #[test]
 fn merged_steps_keep_the_last_version_of_each_table() {
     let log = create_log();
-    add_change(&log, 11, "a", None);
-    (12..12 + 2 * MAX_STEP_COUNT as u64).for_each(|version| add_change(&log, version, "b", None));
+    add_change(&log, 11, "a");
+    (12..12 + 2 * MAX_STEP_COUNT as u64).for_each(|version| add_change(&log, version, "b"));
     assert_eq!(find_tables(&log, 10), Some(create_names(&["a", "b"])));
     assert_eq!(find_tables(&log, 11), Some(create_names(&["b"])));
-}
-
-#[test]
-fn a_row_matters_only_if_it_passes_every_condition() {
-    let log = create_log();
-    let columns = vec![ColumnKeys::new(0, vec![1, 3]), ColumnKeys::new(1, vec![100, 900])];
-    add_change(&log, 11, "a", Some(ChangedRows { updated_columns: vec![], columns }));
-    let may_have_changed = |conditions| log.may_have_changed(10, 11, &create_scan(&[], conditions));
-    assert!(may_have_changed(&[(0, 3, 3), (1, 800, 999)]) && may_have_changed(&[(7, 0, 0)]));
-    assert!(!may_have_changed(&[(0, 1, 1), (1, 800, 999)]) && !may_have_changed(&[(0, 2, 2)]));
-    let columns = vec![ColumnKeys::new(0, vec![0; MAX_KEY_COUNT])];
-    add_change(&log, 12, "b", Some(ChangedRows { updated_columns: vec![], columns }));
-    assert!(may_have_changed(&[(0, 2, 2)]) && !may_have_changed(&[(0, 4, 4)]));
-}
-
-#[test]
-fn an_update_matters_only_if_the_scan_uses_its_column() {
-    let log = create_log();
-    add_change(&log, 11, "a", Some(ChangedRows { updated_columns: vec![2], columns: vec![] }));
-    assert!(!log.may_have_changed(10, 11, &create_scan(&[0, 1], &[])));
-    assert!(log.may_have_changed(10, 11, &create_scan(&[2], &[])));
-    assert!(log.may_have_changed(10, 11, &create_scan(&[0], &[(2, 5, 5)])));
 }
 
 /// Returns the three headers of a file whose newest one has the summary of `tracker`.

@@ -3,9 +3,7 @@
 use pailfs_client::Result;
 use pailfs_client::protocol::SnapshotInfo;
 
-use crate::changes::{
-    ChangeLog, CheckpointSummary, ReplayPosition, ReplayReport, Step, TableChange,
-};
+use crate::changes::{ChangeLog, CheckpointSummary, ReplayPosition, ReplayReport, Step};
 use crate::database_file::{is_encrypted, read_last_checkpoint};
 use crate::file_names::is_wal_of;
 use crate::wal::{CheckpointId, FileSource};
@@ -147,10 +145,7 @@ impl PendingStep {
         if report.has_definition_change {
             step.definitions_version = version;
         }
-        for (name, rows) in report.tables {
-            let rows = rows.filter(|_| !step.tables.contains_key(&name));
-            step.tables.insert(name, TableChange { version, rows });
-        }
+        step.tables.extend(report.tables.into_iter().map(|name| (name, version)));
         if step.end_version > step.start_version {
             log.add_step(step, report.names);
         }
@@ -177,6 +172,6 @@ fn apply_summary(step: &mut Step, previous: Option<&RecordedVersion>, next: &Rec
         step.definitions_version = summary.definitions_version.min(next.version);
     }
     for (name, version) in summary.tables.into_iter().filter(|table| table.1 > step.start_version) {
-        step.tables.insert(name, TableChange { version: version.min(next.version), rows: None });
+        step.tables.insert(name, version.min(next.version));
     }
 }

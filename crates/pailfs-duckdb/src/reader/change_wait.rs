@@ -9,7 +9,7 @@ use pailfs_client::Result;
 use super::Follower;
 use super::clock::{read_clock, wait_for_notification, wait_while};
 use super::follower::{CHECK_INTERVAL, MAX_FAILURE_COUNT, State};
-use crate::changes::{Change, ChangeLog};
+use crate::changes::Change;
 
 /// How long a wait with a shorter timeout waits for the poll of a reader that was idle.
 const WAKE_POLL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,11 +28,6 @@ pub struct ChangeWait {
 }
 
 impl Follower {
-    /// Returns what has changed up to the newest version.
-    pub fn get_change_log(&self) -> &Arc<ChangeLog> {
-        &self.change_log
-    }
-
     /// Starts to wait for a change after `after_version`.
     pub fn start_change_wait(
         self: &Arc<Self>,

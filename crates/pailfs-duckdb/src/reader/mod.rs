@@ -31,7 +31,6 @@ mod replica_limit;
 mod replica_set;
 mod report;
 mod resident_blocks;
-mod shared_results;
 mod source;
 #[cfg(test)]
 mod tests;

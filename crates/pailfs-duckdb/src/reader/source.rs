@@ -58,11 +58,6 @@ impl Source {
         matches!(self.command.role, DaemonRole::NamedSnapshot(_) | DaemonRole::RestorePoint(_))
     }
 
-    /// Returns the volume that the first daemon has shown.
-    pub fn get_volume_id(&self) -> Option<u64> {
-        self.first_state.get().map(|&(volume_id, _)| volume_id)
-    }
-
     /// Returns the last session, which may have ended.
     pub fn get_session(&self) -> Arc<Session> {
         self.session.lock().clone()

@@ -265,15 +265,13 @@ impl Worker {
         self.wait_for_outdated_standbys(&checkpoint);
         self.release_unneeded(false);
         let standby = self.wait_for_standby(&checkpoint);
-        let log = self.follower.change_log.clone();
-        let (result, report) = record_replay(&log, step.get_known_position(), || {
-            self.advance_replica(standby, &snapshot)
-        });
+        let (result, report) =
+            record_replay(step.get_known_position(), || self.advance_replica(standby, &snapshot));
         let Some(replica) = result? else { return Ok(()) };
         if !is_incremental {
             self.follower.preload_blocks(&*self.host, replica.id);
         }
-        self.recorded_version = Some(step.finish(&log, report));
+        self.recorded_version = Some(step.finish(&self.follower.change_log, report));
         self.checkpoint = replica.checkpoint.clone();
         self.needs_standby = is_incremental || self.is_last_advance_incremental;
         self.is_last_advance_incremental = is_incremental;

@@ -11,7 +11,6 @@
 mod cache;
 pub mod equality;
 mod request_counts;
-pub mod results;
 pub mod templates;
 
 pub use cache::{LeverStatus, ReuseCache, ReuseStatus, get_default_limit};

@@ -161,7 +161,6 @@ class ReuseHistory:
         version = self._writer.read_version()
         wait_for_version(self._instance, version)
         self._persistent_clients[1].change_session(generator)
-        self._select_result_reuse(self._instance)
         for client in self._persistent_clients:
             self._check_client(client)
             query = generator.choice(self._panels).draw_query(Random(0))
@@ -197,18 +196,12 @@ class ReuseHistory:
     def _open_client(self, name: str, session: Session, stack: ExitStack) -> Client:
         """Return a client that keeps the newest version until `stack` closes."""
         connection, _ = stack.enter_context(session(self._writer.read_version()))
-        self._select_result_reuse(connection)
         reference = stack.enter_context(self._reference.cursor())
         # The first read starts the transaction's snapshot.
         reference.execute("BEGIN; SELECT count(*) FROM tenants").fetchall()
         # A reference that a restore has replaced must outlive this connection.
         stack.callback(id, self._reference)
         return Client(name, connection, reference, self._log)
-
-    def _select_result_reuse(self, connection: DuckDBPyConnection) -> None:
-        """Odd seeds reuse results. In even ones, each repeat reaches the other kinds of reuse."""
-        if self._options.seed % 2:
-            connection.execute("SET GLOBAL pailfs_reuse_results = true")
 
     def _release_held_clients(self, remaining_count: int) -> None:
         while len(self._held) > remaining_count:
