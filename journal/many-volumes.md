@@ -70,7 +70,7 @@ ready, so all ten attempts could pass within a millisecond. A retry now asks whe
 
 ## Shares of the caches in memory
 
-The chunks, tables and results in memory follow the disk's rule: no entry of a volume within its equal share of half the cache is evicted. The cache
+The chunks, tables in memory follow the disk's rule: no entry of a volume within its equal share of half the cache is evicted. The cache
 crate's pinning does that. A pinned entry that is never reused would stay in the 30% that holds prefetched chunks, so its insertion counts as a reuse.
 In a unit test, a volume with 60 of 100 entries keeps exactly its 25 through another's 5,000 reused ones. With a thousand volumes a share is less than one chunk,
 and the disk cache's share is what protects them. A cache for each volume was rejected: one busy volume could then use only its share. The cost was not timed.

@@ -44,6 +44,12 @@ The answers of `tenants` were checked. One run each:
 | `rollups` | 2.83 | 2.28 | 0.81 |
 | `parcels`, to which nothing is tuned | 4.51 | 4.29 | 0.95 |
 
+## Safety rules
+
+Each of 25 rules was removed in turn, and 22 removals failed a test of `tests/extension/test_plan_templates.py`. No test detects the other three:
+discarding a plan whose opaque call the optimizer has evaluated, planning a value that the statistics exclude (which only avoids an error in another
+part of the plan), and keeping a slot in the key if it is both hidden and visible. `python -m differential --reuse` sends bursts of one panel with different values.
+
 ## Wrong guesses
 
 - I took an integer parameter for an integer literal. The binder narrows a literal to the column's type, but widens the column for a parameter. A test of error messages showed it.

@@ -301,14 +301,17 @@ def test_filter_that_stays_above_its_scan_is_not_hidden(pair):
 
 def test_filter_that_the_optimizer_evaluates_is_not_hidden(pair):
     pair.commit_change("CREATE TABLE constants AS SELECT 1 AS a, range AS b FROM range(9)")
-    pair.check_query("SELECT sum(b) FROM constants WHERE a = $1", [1], [2])
+    pair.check_query("SELECT b FROM constants WHERE a = $1", [1], [2])
+    pair.check_query(
+        "SELECT b FROM (SELECT b, a FROM constants WHERE a = 2 - 1) WHERE a > $1", [0], [1]
+    )
     pair.check_query("SELECT b FROM constants WHERE a = 1 AND a < $1 AND b < 2", [2], [1])
     pair.check_query("SELECT name FROM tenants WHERE tenant = 2 - 1 AND tenant < $1", [2], [1])
 
 
 def test_filters_are_derived_only_through_inner_equalities(pair):
     for join in [
-        "LEFT JOIN tenants b ON a.tenant = b.parent",
+        "LEFT JOIN (FROM tenants WHERE name LIKE '%1') b ON a.tenant = b.parent",
         "JOIN tenants b ON a.tenant > b.parent",
         "JOIN tenants b ON a.tenant = b.parent",
     ]:
@@ -322,10 +325,10 @@ def test_plan_that_would_lose_a_filter_of_a_large_table_is_not_reused(pair):
 
 
 def test_value_outside_the_statistics_prunes_the_plan_as_in_duckdb(pair):
-    query = """SELECT count(*) FROM orders WHERE tenant = $1
-        AND kind < (SELECT max(CASE WHEN tenant > 0 THEN name END::INTEGER) FROM tenants)"""
+    query = """SELECT id, total FROM orders, (SELECT sum(name::INTEGER) AS total FROM tenants)
+        WHERE tenant = $1"""
     assert isinstance(describe_outcome(pair.writer, query, [1]), str)
-    pair.check_query(query, [1], [1], [1], [5000])
+    pair.check_query(query, [1], [1], [5000])
 
 
 def test_execution_leaves_no_state_in_the_template(pair):
