@@ -33,6 +33,7 @@ def restore(
     name: str | None = None,
     *,
     at: datetime | timedelta | str | None = None,
+    at_version: int | None = None,
     fence_writer: bool = False,
     allow_earlier: bool = False,
 ) -> None:
@@ -41,22 +42,32 @@ def restore(
     Args:
         url: The volume, as `s3://bucket/prefix`.
         name: The named snapshot to restore.
-        at: Instead of `name`, restores the newest restore point at or before this time or age.
+        at: Instead of `name`, restores the newest commit at or before this time or age, or beyond
+            the commit window the newest restore point.
+        at_version: Instead of `name`, restores this version, such as an earlier `Writer.version`.
         fence_writer: Whether to fence a live writer, instead of raising `MountError`.
         allow_earlier: Whether to accept a restore point that can lack commits from before `at`,
             instead of raising `MountError`.
     """
-    if (name is None) == (at is None):
-        raise ValueError(f"restore needs exactly one of name and at, but got {name=} and {at=}")
+    if [name, at, at_version].count(None) != 2:
+        raise ValueError(
+            "restore needs exactly one of name, at and at_version, "
+            f"but got {name=}, {at=} and {at_version=}"
+        )
     options = ["--fence-writer"] if fence_writer else []
     options += ["--allow-earlier"] if allow_earlier else []
     options += [] if at is None else [f"--at={format_time(at)}"]
+    options += [] if at_version is None else [f"--at-version={at_version}"]
     run_command("restore", *options, operands=[url] if name is None else [url, name])
 
 
-def history(url: str) -> list[dict[str, Any]]:
-    """Returns the restore points, oldest first: `time` as a datetime, `version` and `size`."""
-    points = json.loads(run_command("history", "--json", operands=[url]))
+def history(url: str, *, commits: bool = False) -> list[dict[str, Any]]:
+    """Returns the restore points, oldest first: `time` as a datetime, `version` and `size`.
+
+    With `commits`, returns every commit of the commit window instead.
+    """
+    options = ["--commits"] if commits else []
+    points = json.loads(run_command("history", "--json", *options, operands=[url]))
     return [point | {"time": datetime.fromisoformat(point["time"])} for point in points]
 
 

@@ -121,7 +121,7 @@ class InstanceSource:
     def _check_version(self, version: int) -> None:
         """A new instance resolves the URL, and the snapshot's name or the time, again."""
         url, highest_version = self._options.url, self._highest_version
-        for name in self._options.attach_options.keys() & {"snapshot", "at"}:
+        for name in self._options.attach_options.keys() & {"snapshot", "at", "at_version"}:
             if highest_version not in (0, version):
                 raise MountError(
                     f"{name} {self._options.attach_options[name]!r} of {url} was version "

@@ -116,6 +116,7 @@ def open_reader(
     attach_options: Mapping[str, SettingValue] | None = None,
     snapshot: str | None = None,
     at: datetime | timedelta | str | None = None,
+    at_version: int | None = None,
     lease: bool = True,
     max_staleness: float | None = None,
     prepare_instance: PrepareInstance | None = None,
@@ -132,7 +133,9 @@ def open_reader(
         mount_options: Further arguments of the daemon, such as `["--cache-size=20GiB"]`.
         attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
         snapshot: A named snapshot to read. The reader then never advances.
-        at: Reads the newest restore point at or before this time or age, and never advances.
+        at: Reads the newest commit at or before this time or age, or beyond the commit window the
+            newest restore point, and never advances.
+        at_version: Reads this version, such as an earlier `Writer.version`, and never advances.
         lease: False writes nothing, for read-only credentials. The volume must have a minimum age.
         max_staleness: Seconds. A request raises StaleSnapshotError instead of reading older data.
         prepare_instance: Called with a connection to each new DuckDB instance, before the database
@@ -146,7 +149,11 @@ def open_reader(
         url, database, cache_directory, config, mount_options, attach_options, profile
     )
     options.attach_options |= {"idle_timeout": float(idle_timeout), "lease": lease}
-    for name, value in [("snapshot", snapshot), ("at", format_time(at))]:
+    for name, value in [
+        ("snapshot", snapshot),
+        ("at", format_time(at)),
+        ("at_version", at_version),
+    ]:
         if value is not None:
             # With the key, a forked child joins its parent's daemon instead of resolving `value`.
             options.attach_options |= {name: value, "sharing_key": os.urandom(16).hex()}

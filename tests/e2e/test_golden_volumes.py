@@ -46,7 +46,11 @@ def test_upgrade_keeps_every_byte(expected_digests, start_mount, url):
 def test_history_and_settings_of_format_2(store, url, tmp_path):
     expected_digests = upload_golden_volume(store, "format-2")
     settings = json.loads(run_successfully("retention", url, "--json"))
-    assert settings == {"retention_seconds": 86400, "min_age_seconds": 3600}
+    assert settings == {
+        "retention_seconds": 86400,
+        "min_age_seconds": 3600,
+        "commit_window_seconds": 0,
+    }
     # The upload has given the restore points the current time, rounded up to a second.
     arguments = ["export", url, tmp_path / "point", "--at=0s", "--keep-wal"]
     wait_until(lambda: run_pailfs(*arguments).returncode == 0)

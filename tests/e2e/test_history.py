@@ -123,8 +123,11 @@ def test_undo_of_a_restore_outlasts_thinning(store, url, start_mount, tmp_path):
 def test_retention_0s_frees_all_but_the_restore_point_in_use(store, url, start_mount):
     (files, at_option), *_ = [write_version(start_mount, url) for _ in range(3)]
     reader = start_mount("old", options=[at_option])
-    assert run_successfully("retention", url) == "retention 24h\nminimum age 0s\n"
-    assert run_successfully("retention", url, "0s") == "retention 0s\nminimum age 0s\n"
+    assert run_successfully("retention", url) == "retention 24h\nminimum age 0s\ncommit window 1h\n"
+    assert (
+        run_successfully("retention", url, "0s")
+        == "retention 0s\nminimum age 0s\ncommit window 0s\n"
+    )
     preview = json.loads(run_successfully("gc", url, "--dry-run", "--json"))
     assert preview["restore_points"] == len(list_history(url)) >= 3
     assert json.loads(run_successfully("gc", url, "--json")) == preview
@@ -190,7 +193,7 @@ def test_minimum_age_protects_without_history_even_after_it_is_lowered(
     write_file(writer.latest / "x.bin", os.urandom(FILE_BYTES))
     writer.unmount()
     settings = json.loads(run_successfully("retention", url, "--min-age=0s", "--json"))
-    assert settings == {"retention_seconds": 0, "min_age_seconds": 0}
+    assert settings == {"retention_seconds": 0, "min_age_seconds": 0, "commit_window_seconds": 0}
 
     def collect_old_file():
         run_successfully("gc", url)

@@ -16,9 +16,16 @@ TIME_OFFSET = timedelta(microseconds=500)
 
 
 @pytest.fixture
-def point_time(url, start_mount):
+def commit_window():
+    """Within the window, a time selects a commit. A test can set this by a parameter."""
+    return "0s"
+
+
+@pytest.fixture
+def point_time(url, start_mount, commit_window):
     """The time of the newest restore point, in which x.bin is `first`."""
     mount = start_mount("first", writer=True, options=["--maintenance-interval=24h"])
+    run_successfully("retention", url, "--commit-window", commit_window)
     write_file(mount.latest / "x.bin", b"first")
     mount.unmount()
     point_time = pailfs.history(url)[-1]["time"]
@@ -91,6 +98,7 @@ def test_age_is_refused_and_now_is_accepted(url, point_time, start_second_writer
     assert export_files(url, tmp_path / "out") == {"x.bin": b"first"}
 
 
+@pytest.mark.parametrize("commit_window", ["0s", "1h"])
 def test_idle_volume_has_no_gap(url, point_time, start_mount):
     start_mount("idle", writer=True).unmount()
     result = run_pailfs("restore", url, "--at", (point_time + timedelta(hours=1)).isoformat())
@@ -98,6 +106,7 @@ def test_idle_volume_has_no_gap(url, point_time, start_mount):
     assert "lacks" not in result.stderr
 
 
+@pytest.mark.parametrize("commit_window", ["0s", "1h"])
 def test_commit_just_before_the_takeover_is_a_gap(
     store, url, point_time, start_mount, cleanup, monkeypatch, tmp_path
 ):
@@ -114,6 +123,7 @@ def test_commit_just_before_the_takeover_is_a_gap(
     write_file(mount.latest / "x.bin", b"third")
 
 
+@pytest.mark.parametrize("commit_window", ["0s", "1h"])
 def test_rolled_back_manifest_does_not_pass_for_an_idle_volume(store, url, point_time, start_mount):
     older_manifest = store.get_object(MANIFEST_KEY)
     mount = start_mount("second", writer=True)

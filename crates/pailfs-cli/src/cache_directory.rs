@@ -96,7 +96,7 @@ fn choose_cache_size(
 pub fn format_cache_name(url: &VolumeUrl, arguments: &DaemonArguments) -> String {
     match arguments.version.get_selector() {
         VersionSelector::Named(name) => format!("{url}\n{name}"),
-        VersionSelector::At(_) => format!("{url}\n/history"),
+        VersionSelector::At(_) | VersionSelector::Version(_) => format!("{url}\n/history"),
         VersionSelector::Latest => url.to_string(),
     }
 }

@@ -73,6 +73,8 @@ pub enum DaemonRole {
     /// Shows the restore point at this time or age. Clients share it only if they have the
     /// same `sharing_key`.
     RestorePoint(String),
+    /// Shows this version, which is shared in the same way.
+    Version(String),
     /// Writes, for one client.
     Writer,
 }
@@ -206,6 +208,7 @@ impl DaemonCommand {
             DaemonRole::Reader => None,
             DaemonRole::NamedSnapshot(name) => Some(format!("--snapshot={name}")),
             DaemonRole::RestorePoint(time) => Some(format!("--at={time}")),
+            DaemonRole::Version(version) => Some(format!("--at-version={version}")),
             DaemonRole::Writer => Some("--writer".into()),
         };
         let sharing_key = self.sharing_key.iter().map(|key| format!("--sharing-key={key}"));

@@ -126,7 +126,7 @@ pub fn find_default_cache_directory(environment: &BTreeMap<OsString, OsString>) 
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 19] = [
+    pub const NAMES: [&str; 20] = [
         "writer",
         "takeover",
         "if_active",
@@ -134,6 +134,7 @@ impl AttachOptions {
         "snapshot",
         "lease",
         "at",
+        "at_version",
         "profile",
         "cache_directory",
         "max_staleness",
@@ -222,6 +223,7 @@ impl AttachOptions {
             "if_active" => self.if_active = value.parse().or_else(reject_option)?,
             "snapshot" => self.set_role(DaemonRole::NamedSnapshot(value))?,
             "at" => self.set_role(DaemonRole::RestorePoint(value))?,
+            "at_version" => self.set_role(DaemonRole::Version(value))?,
             "lease" if parse_boolean(name, &value)? => {}
             "lease" => self.command.arguments.push(NO_LEASE_ARGUMENT.into()),
             "database" if matches!(&*value, "" | "." | "..") || value.contains('/') => {
@@ -243,7 +245,10 @@ impl AttachOptions {
                 }
             },
             "mount_options"
-                if matches!(value.split('=').next(), Some("--writer" | "--snapshot" | "--at")) =>
+                if matches!(
+                    value.split('=').next(),
+                    Some("--writer" | "--snapshot" | "--at" | "--at-version")
+                ) =>
             {
                 reject_option(format!(
                     "{name} must not contain {value}: it is an option of its own"
@@ -269,7 +274,8 @@ impl AttachOptions {
     fn set_role(&mut self, role: DaemonRole) -> Result<()> {
         if self.command.role != DaemonRole::Reader && self.command.role != role {
             return reject_option(
-                "give either writer=true or one version (snapshot or at), not both".into(),
+                "give either writer=true or one version (snapshot, at or at_version), not both"
+                    .into(),
             );
         }
         self.command.role = role;
@@ -355,6 +361,7 @@ mod tests {
             ("writer=true&snapshot=s", "not both"),
             ("writer&writer=no", "writer is given as 'true' and as 'false'"),
             ("snapshot=s&at=20m", "not both"),
+            ("at_version=7&at=20m", "not both"),
             ("lease=false&writer=true", "lease=false is an option of readers"),
             ("max_staleness=-1", "max_staleness must be at least 0"),
             ("max_staleness=nan", "max_staleness must be at least 0"),

@@ -13,6 +13,8 @@ pub(crate) struct Catalog {
     pub version: Version,
     /// Its epoch.
     pub epoch: Epoch,
+    /// The start of its commit journal.
+    pub journal_start: Version,
     pub records: BTreeMap<ObjectId, ObjectRecord>,
     /// The tables that its layers list. They get a record when they are retired.
     tables: BTreeSet<ObjectId>,
@@ -46,6 +48,7 @@ impl Catalog {
                 None => self.records.remove(&object_id),
             };
         }
+        self.journal_start = manifest.get_journal_start();
         self.tables = manifest.list_tables().map(|(object_id, _)| object_id).collect();
         (self.version, self.epoch) = (manifest.version, manifest.epoch);
         Ok(())

@@ -10,7 +10,8 @@
 //! 3. `snapshot create` releases its lease only after the snapshot is stored, so a round that
 //!    misses the lease finds the snapshot.
 //! 4. A reader of a named snapshot or a restore point stores its lease before it checks that this
-//!    exists, so a round that misses the deleted object finds the lease.
+//!    exists, so a round that misses the deleted object finds the lease. The same holds for the start
+//!    of the [commit journal](crate::journal), which the first manifest and the history have.
 //! 5. The last manifest includes every version that was found, unless it was
 //!    [rolled back](crate::rollback). The round then deletes nothing. Its settings apply, so a
 //!    minimum age that is raised later concerns only versions from the first manifest on.
@@ -30,7 +31,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::catalog::Catalog;
 use crate::format::{FeatureRole, Manifest, ObjectId, ObjectRecord};
-use crate::history::HistoryPlan;
+use crate::history::{History, HistoryPlan};
+use crate::journal::SegmentName;
 use crate::keys::{OWNER_KEY, RELEASE_PREFIX, is_random_key, parse_dormancy_key};
 use crate::lease_expiry::LeaseExpiry;
 use crate::rollback::ManifestOrigin;
@@ -69,6 +71,8 @@ pub(crate) struct Protection {
     oldest_version: Version,
     /// The versions of the named snapshots, of the pins, of the kept restore points, and of the leases on either.
     named_versions: BTreeSet<Version>,
+    /// The start of the commit journal, on which this round relies.
+    pub journal_start: Version,
     pub expiry: LeaseExpiry,
     pub history: HistoryPlan,
     /// The manifest lacks a change of the settings, which the round has applied from its copy.
@@ -84,10 +88,27 @@ pub(crate) fn is_referenced(record: &ObjectRecord, versions: &BTreeSet<Version>)
 impl Protection {
     pub fn allows_deletion(&self, record: &ObjectRecord) -> bool {
         record.retired.is_some_and(|retired| {
-            retired <= self.oldest_version
+            retired <= self.oldest_version.min(self.journal_start)
                 && !is_referenced(record, &self.named_versions)
                 && !is_referenced(record, &self.history.thinned_versions)
         })
+    }
+
+    /// Whether the object of `record` stays until a restore point or a commit expires in a later round.
+    pub fn is_history(&self, record: &ObjectRecord) -> bool {
+        record.retired > Some(self.get_next_journal_start())
+            || is_referenced(record, &self.history.kept_versions)
+    }
+
+    /// Returns the start of the commit journal once this round's summary is stored.
+    pub fn get_next_journal_start(&self) -> Version {
+        self.history.journal_start.unwrap_or(self.journal_start)
+    }
+
+    /// Whether `key` is a segment of the journal of `volume` that has only expired versions.
+    pub fn is_expired_segment(&self, volume: &Volume, key: &str) -> bool {
+        SegmentName::parse_key(key)
+            .is_some_and(|name| name.is_expired(volume.get_id(), self.journal_start))
     }
 
     /// Returns the keys of the leases, markers and history entries that the round deletes.
@@ -111,6 +132,8 @@ pub(crate) struct RoundBasis {
     pub origin: ManifestOrigin,
     /// The manifest's version, or an older one that the collecting process itself still uses.
     pub version: Version,
+    /// The start of the manifest's commit journal.
+    pub journal_start: Version,
     /// A writer's own lease is replaced by `version`, which is more recent.
     pub is_writer: bool,
     /// The key of that lease, which need not be read.
@@ -131,6 +154,7 @@ impl RoundBasis {
             started_at,
             origin,
             version: origin.version,
+            journal_start: Version(0),
             is_writer: false,
             own_lease_key: None,
             is_dry_run: false,
@@ -188,20 +212,15 @@ impl Volume {
         let outdated_point =
             history.get_newest_point().filter(|p| p.version < manifest.sync_version);
         manifest.settings.retention = manifest.settings.retention.min(basis.max_retention);
-        let mut plan = history.plan_round(&manifest.settings, store_time, basis.origin);
-        let now = self.store.get_platform().read_host_time();
-        if basis.is_dry_run && !plan.expiry_delay.is_zero() {
-            history.simulate_expiry_delay(&plan, &now);
-            plan = history.plan_round(&manifest.settings, store_time, basis.origin);
-        }
-        let summary = history.update_summary(&plan, &now);
-        let history = HistoryPlan { summary, ..plan };
+        let journal_start = history.get_journal_start(basis);
+        let history = self.plan_history(&mut history, &manifest, basis);
         let snapshot_versions = snapshots.iter().map(|named| named.version).chain(pinned_versions);
         let mut protection = Protection {
             oldest_version: basis.version.min(history.oldest_version),
             named_versions: snapshot_versions
                 .chain(history.kept_versions.iter().copied())
                 .collect(),
+            journal_start,
             expiry: self.find_expired_leases(&leases, basis).await?,
             history,
             has_outdated_settings,
@@ -226,6 +245,26 @@ impl Volume {
             }
         }
         Ok(protection)
+    }
+
+    /// Decides what expires in a round whose last manifest is `manifest`.
+    fn plan_history(
+        &self,
+        history: &mut History,
+        manifest: &Manifest,
+        basis: &RoundBasis,
+    ) -> HistoryPlan {
+        let plan_round = |history: &History| {
+            let mut plan = history.plan_round(&manifest.settings, basis.store_time, basis.origin);
+            history.plan_journal(&mut plan, manifest, basis);
+            plan
+        };
+        let (mut plan, now) = (plan_round(history), self.store.get_platform().read_host_time());
+        if basis.is_dry_run && !plan.expiry_delay.is_zero() {
+            history.simulate_expiry_delay(&plan, &now);
+            plan = plan_round(history);
+        }
+        HistoryPlan { summary: history.update_summary(&plan, &now), ..plan }
     }
 
     /// Fails unless a round whose first manifest had `origin` may continue with `manifest`.
@@ -314,8 +353,13 @@ impl Volume {
             let stores_early_markers = !now.boot_id.is_empty();
             let (catalog, origin) = self.read_catalog().await?;
             let basis = RoundBasis::new(store_time, self.get_time(), origin);
-            let basis =
-                RoundBasis { is_dry_run: dry_run, max_retention, stores_early_markers, ..basis };
+            let basis = RoundBasis {
+                journal_start: catalog.journal_start,
+                is_dry_run: dry_run,
+                max_retention,
+                stores_early_markers,
+                ..basis
+            };
             let (protection, thinning) = self.thin_history(&basis).await?;
             Ok((basis, catalog, protection, thinning))
         };
@@ -332,7 +376,9 @@ impl Volume {
         for object in objects? {
             let object_id = ObjectId::parse_key(&object.key, self.get_id());
             let record = object_id.and_then(|object_id| catalog.records.get(&object_id));
-            if record.is_some_and(|record| protection.allows_deletion(record)) {
+            if record.is_some_and(|record| protection.allows_deletion(record))
+                || protection.is_expired_segment(self, &object.key)
+            {
                 report.retired_objects += 1;
             } else if self.is_orphan(&object, store_time, &catalog, expiry, |id| id.epoch < epoch) {
                 report.orphaned_objects += 1;
@@ -353,8 +399,8 @@ impl Volume {
         Ok(report)
     }
 
-    /// Deletes the restore points that are due, so that the same run can delete their objects.
-    /// Returns what is protected afterwards.
+    /// Expires the restore points and commits that are due, so that the same run can delete their
+    /// objects. Returns what is protected afterwards.
     async fn thin_history(&self, basis: &RoundBasis) -> Result<(Protection, Thinning)> {
         let mut protection = self.read_protection(basis).await?;
         if !basis.is_dry_run && !protection.history.expiry_delay.is_zero() {
@@ -364,16 +410,21 @@ impl Volume {
         }
         let point_count = protection.history.thinned_versions.len();
         let mut thinning = Thinning { point_count, unrecorded_plan: HistoryPlan::default() };
+        let next_start = protection.history.journal_start;
         if basis.is_dry_run {
             protection.history.thinned_versions.clear();
-        } else if point_count > 0 {
+            protection.journal_start = protection.get_next_journal_start();
+        } else if point_count > 0 || next_start.is_some() {
             let mut plan = protection.history;
             let is_recorded = basis.attempt_write(self.store_history_summary(&plan)).await?;
             self.store.delete(&Vec::from_iter(take(&mut plan.obsolete_keys))).await?;
+            protection = self.read_protection(basis).await?;
             if !is_recorded {
+                // A store that refuses the summary also refuses each new lease.
+                protection.journal_start =
+                    protection.journal_start.max(next_start.unwrap_or_default());
                 thinning.unrecorded_plan = plan;
             }
-            protection = self.read_protection(basis).await?;
         }
         Ok((protection, thinning))
     }
@@ -406,6 +457,7 @@ mod tests {
             let protection = Protection {
                 oldest_version: Version(9),
                 named_versions: BTreeSet::new(),
+                journal_start: Version(9),
                 expiry: LeaseExpiry::default(),
                 history,
                 has_outdated_settings: false,

@@ -13,6 +13,7 @@
 //!   rely: the manifest, a named snapshot, or the record of a copy.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, PutOutcome};
@@ -146,7 +147,8 @@ impl Volume {
                 result => return Ok(result?),
             }
             // Damage can stop the collection, and the tombstone may fit without it.
-            self.record_outcome("collection", &Box::pin(self.collect_garbage(false)).await);
+            let collection = Box::pin(self.collect_with_max_retention(Duration::ZERO, false));
+            self.record_outcome("collection", &collection.await);
             return retry_until_space_is_free(|| async { Ok(put_tombstone().await?) }).await;
         }
         Ok(result?)

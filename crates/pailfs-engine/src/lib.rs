@@ -24,6 +24,7 @@ mod full_store;
 mod history;
 mod ids;
 mod index;
+mod journal;
 mod keys;
 mod lease;
 mod lease_expiry;

@@ -39,6 +39,8 @@ pub struct Options {
     pub max_inline_entries: usize,
     /// The number of entries in a full table.
     pub table_entry_count: usize,
+    /// The size at which the journal's entries move from the manifest into a segment.
+    pub journal_segment_bytes: usize,
     /// The format of a volume that a writer creates.
     pub new_volume_format: Format,
     /// The retention of such a volume, instead of the default. Format 1 has no history.
@@ -71,6 +73,7 @@ impl Default for Options {
             max_inline_bytes: 1 << 20,
             max_inline_entries: 256,
             table_entry_count: 32 << 10,
+            journal_segment_bytes: 8 << 10,
             new_volume_format: Format::default(),
             new_volume_retention: None,
             new_volume_hash_seed: None,

@@ -1,14 +1,16 @@
-//! Opening a named snapshot or a restore point. Neither needs a readable manifest.
+//! Opening a named snapshot or a restore point, neither of which needs a readable manifest, or a version
+//! of the [commit journal](crate::journal).
 
 use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join;
-use pailfs_store::ETag;
+use pailfs_store::{ETag, ObjectInfo};
 
 use crate::format::Manifest;
 use crate::history::{SAME_TIME_STEP, get_latest_write_time};
+use crate::journal::StoreClock;
 use crate::lease::{Lease, LeaseHolder};
 use crate::{
     Error, NamedSnapshotInfo, Reader, RestorePoint, Result, SnapshotName, TimeSelector, Version,
@@ -26,12 +28,12 @@ pub(crate) struct StoredManifest {
     pub etag: ETag,
 }
 
-/// The time between a restore point and the later time that has selected it. Commits have no time of
-/// their own, so any commit after the point can lie in it.
+/// The time between a version and the later time that has selected it. Any commit after a restore point
+/// can lie in it. After the newest commit, only one that is published after the selection can.
 #[derive(Debug, Clone)]
 pub struct HistoryGap {
-    /// The selected restore point.
-    pub point: RestorePoint,
+    /// The selected restore point, or `None` for a commit.
+    pub point: Option<RestorePoint>,
     /// The version of its last sync.
     pub sync_version: Version,
     /// The selecting time, or `None` for `now`.
@@ -42,17 +44,38 @@ pub struct HistoryGap {
     pub is_volume_idle: bool,
 }
 
+impl HistoryGap {
+    /// Returns the gap between the newest commit, which has `sync_version`, and `end_time`.
+    pub(crate) fn after_commit(sync_version: Version, end_time: SystemTime) -> Self {
+        let end_time = Some(end_time);
+        Self { point: None, sync_version, end_time, next_point: None, is_volume_idle: true }
+    }
+
+    /// Whether `manifest` shows that none of its commits lies in the gap.
+    pub fn is_empty_in(&self, manifest: &Manifest) -> bool {
+        manifest.sync_version == self.sync_version
+            || self.point.is_none()
+                && manifest.find_next_commit_time(self.sync_version) > self.end_time
+    }
+}
+
 impl fmt::Display for HistoryGap {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (version, end) = (self.sync_version, self.end_time.map_or("now".into(), format_time));
+        let Some(point) = &self.point else {
+            return write!(
+                formatter,
+                "the selected commit has version {version}, and lacks any commit before {end} that \
+                 the manifest did not have when this command started"
+            );
+        };
         let start = match self.end_time {
-            Some(end_time) if end_time < self.point.time => "the start of its upload".into(),
-            _ => format_time(self.point.time),
+            Some(end_time) if end_time < point.time => "the start of its upload".into(),
+            _ => format_time(point.time),
         };
         write!(
             formatter,
-            "the selected restore point has version {}, and lacks any commit between {start} and {}",
-            self.sync_version,
-            self.end_time.map_or("now".into(), format_time)
+            "the selected restore point has version {version}, and lacks any commit between {start} and {end}"
         )
     }
 }
@@ -64,6 +87,9 @@ impl Reader {
         match selector {
             VersionSelector::Latest => Self::open(volume).await,
             VersionSelector::Named(name) => Self::open_named(volume, name).await,
+            VersionSelector::Version(version) => {
+                Box::pin(Self::open_commit(volume, *version)).await
+            }
             VersionSelector::At(time) => {
                 let (reader, gap) = Self::open_at(volume, *time).await?;
                 if let Some(gap) = gap.filter(|gap| !gap.is_volume_idle) {
@@ -100,12 +126,15 @@ impl Reader {
         Ok(reader)
     }
 
-    /// Opens the newest restore point at or before `selector`, as [`Reader::open_version`] does. There
-    /// is no gap if `selector` is the time of that point.
+    /// Opens the newest commit at or before `selector`, or beyond the commit window the newest restore
+    /// point, as [`Reader::open_version`] does. There is no gap if `selector` is the time of either.
     pub async fn open_at(
         volume: &Arc<Volume>,
         selector: TimeSelector,
     ) -> Result<(Self, Option<HistoryGap>)> {
+        if let Some(opened) = Box::pin(Self::open_commit_at(volume, selector)).await? {
+            return Ok(opened);
+        }
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -118,12 +147,10 @@ impl Reader {
                 }
                 result => result?,
             };
-            let is_time_of_point = [point.time, point.get_latest_time()]
-                .map(TimeSelector::Absolute)
-                .contains(&selector);
+            let is_time_of_point = point.is_named_by(selector);
             let sync_version = reader.get_head().snapshot.get_manifest().sync_version;
             let gap = HistoryGap {
-                point,
+                point: Some(point),
                 sync_version,
                 end_time,
                 next_point: points.get(index + 1).cloned(),
@@ -136,7 +163,7 @@ impl Reader {
 
 impl Volume {
     /// Returns the manifest, or the error for a missing or corrupt one. Fails for a deleted volume.
-    async fn read_manifest_or_loss(&self) -> Result<Result<Manifest>> {
+    pub(crate) async fn read_manifest_or_loss(&self) -> Result<Result<Manifest>> {
         let object = self.read_manifest_object().await?;
         let is_missing = object.is_none();
         match self.decode_manifest(object) {
@@ -192,7 +219,9 @@ impl Volume {
             TimeSelector::Absolute(time) => Some(time),
             // An age selects the last of the restore points that the store lists with one time.
             TimeSelector::Age(age) => {
-                (self.read_store_time_as_reader().await? + SAME_TIME_STEP * 999).checked_sub(age)
+                let lease = self.list_temporary_lease().await?;
+                let now = lease.as_ref().map_or_else(SystemTime::now, get_latest_write_time);
+                (now + SAME_TIME_STEP * 999).checked_sub(age)
             }
         };
         let is_absolute = matches!(selector, TimeSelector::Absolute(_));
@@ -215,20 +244,29 @@ impl Volume {
         })
     }
 
-    /// Returns the time of a new lease on no version, since a reader may write nothing else.
-    /// A reader without a lease, or in a full store, has only its own clock.
-    async fn read_store_time_as_reader(self: &Arc<Self>) -> Result<SystemTime> {
+    /// Returns the clock of commit times, for a process that is not the writer.
+    pub(crate) async fn read_store_clock_as_reader(self: &Arc<Self>) -> Result<StoreClock> {
+        let (clock, started_at) = (StoreClock::new(self), self.get_time());
+        if let Some(lease) = self.list_temporary_lease().await? {
+            clock.record_reading(self, lease.modified_at, started_at);
+        }
+        Ok(clock)
+    }
+
+    /// Lists a new lease on no version, which shows the store's time: a reader may write nothing else.
+    /// A reader without a lease, or in a full store, gets `None`, and has only its own clock.
+    async fn list_temporary_lease(self: &Arc<Self>) -> Result<Option<ObjectInfo>> {
         if !self.options.has_reader_lease {
-            return Ok(SystemTime::now());
+            return Ok(None);
         }
         let lease = Lease::new(self, &Arc::default(), LeaseHolder::NamedSnapshot);
         match lease.acquire(&self.store).await {
-            Err(error) if error.is_out_of_space() => return Ok(SystemTime::now()),
+            Err(error) if error.is_out_of_space() => return Ok(None),
             result => result.map_err(Error::describe_lease_rejection)?,
         }
         let key = lease.get_valid_key().ok_or(Error::LeaseExpired)?;
         let listing = self.store.list(&key).await;
         lease.release().await;
-        listing?.first().map(get_latest_write_time).ok_or(Error::LeaseExpired)
+        listing?.into_iter().next().map(Some).ok_or(Error::LeaseExpired)
     }
 }

@@ -12,7 +12,7 @@ use crate::Volume;
 
 /// The steps of a writer's maintenance. While one keeps failing, the bucket or the manifest grows,
 /// or commits get no restore point.
-const MAINTENANCE_TASKS: [&str; 4] = ["flush", "compaction", "collection", "history"];
+const MAINTENANCE_TASKS: [&str; 5] = ["flush", "compaction", "collection", "history", "journal"];
 /// A task keeps failing once it has failed this many times in a row.
 const PERSISTENT_FAILURE_COUNT: u32 = 3;
 

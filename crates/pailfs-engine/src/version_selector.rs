@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use chrono::{DateTime, NaiveDateTime, SecondsFormat, Utc};
 use pailfs_duration::parse_duration;
 
-use crate::{Error, Result, SnapshotName};
+use crate::{Error, Result, SnapshotName, Version};
 
 /// The layouts of a time without its zone, after `T` has been replaced with a space.
 const TIME_LAYOUTS: [&str; 2] = ["%Y-%m-%d %H:%M:%S%.f", "%Y-%m-%d %H:%M"];
@@ -20,8 +20,10 @@ pub enum VersionSelector {
     Latest,
     /// A named snapshot.
     Named(SnapshotName),
-    /// The newest restore point at or before a time.
+    /// The newest commit at or before a time, or beyond the commit window the newest restore point.
     At(TimeSelector),
+    /// The files as of a version.
+    Version(Version),
 }
 
 /// A time on the store's clock.
@@ -63,6 +65,19 @@ impl FromStr for TimeSelector {
     }
 }
 
+impl FromStr for Version {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        text.trim().parse().ok().filter(|number| *number > 0).map(Self).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "invalid version {text:?}: expected a positive integer, as `pailfs history URL \
+                 --commits` prints"
+            ))
+        })
+    }
+}
+
 impl fmt::Display for TimeSelector {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
@@ -77,7 +92,8 @@ impl fmt::Display for VersionSelector {
         match self {
             Self::Latest => formatter.pad("the newest version"),
             Self::Named(name) => write!(formatter, "snapshot {name}"),
-            Self::At(time) => write!(formatter, "the restore point at or before {time}"),
+            Self::At(time) => write!(formatter, "the commit or restore point at or before {time}"),
+            Self::Version(version) => write!(formatter, "the state at version {version}"),
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, Manifest, NamedSnapshotRecord, VolumeId};
 use crate::history::is_history_object;
 use crate::ids::ObjectId;
+use crate::journal::SegmentName;
 use crate::keys::{
     COPY_RECORD_KEY, LEASE_PREFIX, LOG_PREFIX, MANIFEST_KEY, RELEASE_PREFIX, SNAPSHOT_PREFIX,
     is_fixed_key, is_random_key, parse_dormancy_key, parse_settings_key,
@@ -124,6 +125,7 @@ async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
         || parse_settings_key(key).is_some()
         || parse_dormancy_key(key).is_some()
         || is_history_object(object)
+        || SegmentName::parse_key(key).is_some()
         || [LEASE_PREFIX, RELEASE_PREFIX, PROBE_PREFIX]
             .iter()
             .any(|prefix| is_random_key(key, prefix))

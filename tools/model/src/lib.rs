@@ -10,6 +10,7 @@
 //! | [`outage`] | A reader whose lease has ended returns the right bytes or an error | `lease`, no collision of hashes |
 //! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | `commit`, `flush`, `lease` |
 //! | [`history`] | A complete or opened restore point is intact | `commit`, `flush`, `expiry` |
+//! | [`journal`] | Every version of the commit window, and an opened one, is intact | `commit`, `flush`, `expiry` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
 //! | [`standby`] | Standbys replace only the version that they found inactive | `commit` |
 //! | [`repair`] | A rebuilt manifest has the last commit | `commit`, a lease that outlasts its writer |
@@ -31,6 +32,7 @@ pub mod deletion;
 pub mod expiry;
 pub mod flush;
 pub mod history;
+pub mod journal;
 pub mod lag;
 pub mod lease;
 pub mod leaseless;

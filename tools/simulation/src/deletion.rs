@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pailfs_engine::{Batch, ChunkKey, Error, FileId, Reader, Result, SnapshotName, Volume, Writer};
+use pailfs_engine::{
+    Batch, ChunkKey, Error, FileId, Reader, Result, SnapshotName, Version, Volume, Writer,
+};
 use pailfs_store::Platform;
 use tokio::time::sleep;
 
@@ -16,7 +18,7 @@ use crate::scenario::FAULT_PROBABILITIES;
 use crate::world::{Report, World};
 
 const VOLUME_COUNT: u8 = 3;
-const CHUNK_KEY: ChunkKey = ChunkKey { file_id: FileId(0), index: 0 };
+pub(crate) const CHUNK_KEY: ChunkKey = ChunkKey { file_id: FileId(0), index: 0 };
 /// The probability of each fault that delays an effect, for one request.
 const DELAY_PROBABILITY: f64 = 0.15;
 /// Exceeds the longest delay of one fault.
@@ -52,10 +54,10 @@ fn start_faulty_process<F: Future<Output = Result<()>> + Send + 'static>(
     node.connection.process.spawn_task(Box::pin(async move { drop(work.await) }));
 }
 
-async fn commit_content(writer: &Writer, content: &Bytes) -> Result<()> {
+pub(crate) async fn commit_content(writer: &Writer, content: &Bytes) -> Result<Version> {
     let mut batch = Batch { metadata: content.clone(), ..Batch::default() };
     batch.chunks.insert(CHUNK_KEY, writer.stage_chunk(CHUNK_KEY, content.clone()).await?);
-    writer.commit(batch).await.map(drop)
+    writer.commit(batch).await
 }
 
 /// Creates a volume with `content` and a named snapshot, and checks both after the late requests.

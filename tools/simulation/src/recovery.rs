@@ -185,6 +185,7 @@ fn find_garbage_object(world: &World, includes_probes: bool) -> Option<String> {
     let lease_count = bucket.objects.keys().filter(|key| is_lease_key(key)).count();
     let garbage_key = bucket.objects.keys().find(|key| match checker.parse_key(key) {
         Some(id) => !is_listed(id) && !records.get(&id).is_some_and(is_needed),
+        None if key.starts_with(crate::checker::SEGMENT_PREFIX) => true,
         None if is_lease_key(key) => lease_count > 1,
         // The current round's own probe has a recent timestamp.
         None if is_temporary_key(key) => {

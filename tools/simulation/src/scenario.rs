@@ -227,7 +227,7 @@ impl Scenario {
                 Role::SnapshotCreator => operator::create_snapshot(&context.node).await,
                 Role::SnapshotDeleter => operator::delete_snapshot(&context.node).await,
                 Role::SnapshotReader => operator::read_snapshot(&context.node).await,
-                Role::HistoryReader => operator::read_restore_point(&context.node).await,
+                Role::HistoryReader => operator::read_history(&context.node).await,
             }
             context.node.connection.process.kill_tasks();
         }));

@@ -105,6 +105,7 @@ impl World {
     ) -> Report {
         Scheduler::run_main(seed, async |scheduler| {
             let mut settings = Settings::generate(&scheduler.random);
+            settings.options.journal_segment_bytes = [32, 256, 1024][(seed / 10 % 3) as usize];
             if seed >= FIRST_DORMANCY_SEED {
                 settings.options.dormancy_timeout =
                     Duration::from_secs(scheduler.random.choose_value(&[2, 3, 6]));

@@ -3,7 +3,8 @@
 mod branch_races;
 
 use pailfs_simulation::{
-    FIRST_DORMANCY_SEED, run_late_restore_point, run_replication, run_seeds, run_simulation,
+    FIRST_DORMANCY_SEED, JournalRace, run_journal_race, run_journal_space, run_late_restore_point,
+    run_replication, run_seeds, run_simulation,
 };
 
 const QUICK_SEED_COUNT: u64 = 600;
@@ -29,6 +30,12 @@ const REQUIRED_EVENTS: &[&str] = &[
     "delete of an older orphan",
     "delete of an orphan of the current epoch",
     "standalone delete",
+    "segment",
+    "segment that lands after its expiry",
+    "delete of a segment",
+    "expiry of a commit",
+    "commit read",
+    "expired commit read under a lease",
     "repair of tables",
     "repair that names a loss",
     "restore of a damaged volume",
@@ -130,5 +137,43 @@ fn replica_equals_its_source_through_faults() {
     }
     for name in ["fresh replica", "stale replica during an outage", "Promotion", "SourceRollback"] {
         assert!(events.contains(name), "no seed has reached {name:?}");
+    }
+}
+
+/// Runs `race` with many seeds, which must reach each of `expected_events`.
+fn check_journal_race(race: JournalRace, expected_events: &[&str]) {
+    let reports: Vec<_> = (0..100).map(|seed| run_journal_race(seed, race)).collect();
+    for event in expected_events {
+        assert!(reports.iter().any(|report| report.coverage.contains_key(*event)), "{event}");
+    }
+}
+
+#[test]
+fn commit_that_expires_during_its_open_is_refused_or_intact() {
+    let events = ["expired commit refused", "expired commit read under a lease"];
+    check_journal_race(JournalRace::ExpiryDuringOpen, &events);
+}
+
+#[test]
+fn paused_collector_keeps_a_commit_that_is_opened_meanwhile() {
+    let events = ["expired commit refused", "expired commit read under a lease"];
+    check_journal_race(JournalRace::OpenDuringCollection, &events);
+}
+
+#[test]
+fn late_segment_is_refused_and_swept() {
+    check_journal_race(JournalRace::LateSegment, &["expired commit refused"]);
+}
+
+#[test]
+fn journal_of_a_deleted_volume_does_not_affect_the_next() {
+    let events = ["commits read beside the segments of a deleted volume"];
+    check_journal_race(JournalRace::Recreation, &events);
+}
+
+#[test]
+fn journal_keeps_its_window_within_the_space_bound() {
+    for seed in 0..3 {
+        run_journal_space(seed);
     }
 }

@@ -1,9 +1,12 @@
 //! `pailfs history`.
 
+use std::time::SystemTime;
+
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
+use pailfs_engine::format::Manifest;
 use pailfs_engine::{Error, RestorePoint, Version, Volume, format_time};
 use pailfs_vfs::Namespace;
 use serde::Serialize;
@@ -17,12 +20,15 @@ const CONCURRENT_POINT_READS: usize = 32;
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
+    /// List every commit of the commit window, instead of the restore points
+    #[arg(long)]
+    commits: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
-/// One restore point. A damaged one has a `damage` instead of a `version` and a `size`.
+/// One commit or restore point. A damaged one has a `damage` instead of a `version` and a `size`.
 #[derive(Serialize)]
 struct Row {
     time: String,
@@ -34,30 +40,37 @@ struct Row {
     damage: Option<String>,
 }
 
-/// Returns `None` if `point` has been thinned since it was listed.
-async fn describe_point(volume: &Volume, point: RestorePoint) -> Result<Option<Row>> {
-    let mut row = Row { time: format_time(point.time), version: None, size: None, damage: None };
-    match volume.read_restore_point(&point).await {
-        Ok(None) => return Ok(None),
-        Ok(Some(manifest)) => {
-            row.version = Some(manifest.get_visible_version());
-            row.size = Some(Namespace::decode(&manifest)?.files.values().map(|f| f.size).sum());
-        }
-        Err(error @ Error::Store(_)) => return Err(error.into()),
-        Err(error) => row.damage = Some(error.to_string()),
-    }
-    Ok(Some(row))
+fn describe_manifest(time: SystemTime, manifest: &Manifest) -> Result<Row, Error> {
+    let size = Namespace::decode(manifest)?.files.values().map(|file| file.size).sum();
+    let version = Some(manifest.get_visible_version());
+    Ok(Row { time: format_time(time), version, size: Some(size), damage: None })
 }
 
-pub async fn run_history(Arguments { url, json }: Arguments) -> Result<()> {
+/// Returns `None` if `point` has been thinned since it was listed.
+async fn describe_point(volume: &Volume, point: RestorePoint) -> Result<Option<Row>> {
+    match volume.read_restore_point(&point).await {
+        Ok(manifest) => Ok(manifest.map(|m| describe_manifest(point.time, &m)).transpose()?),
+        Err(error @ Error::Store(_)) => Err(error.into()),
+        Err(error) => {
+            let damage = Some(error.to_string());
+            Ok(Some(Row { time: format_time(point.time), version: None, size: None, damage }))
+        }
+    }
+}
+
+async fn describe_points(volume: &Volume) -> Result<Vec<Row>> {
+    let points = stream::iter(volume.list_history().await?);
+    let reads = points.map(|point| describe_point(volume, point)).buffered(CONCURRENT_POINT_READS);
+    Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+pub async fn run_history(Arguments { url, commits, json }: Arguments) -> Result<()> {
     let volume = connect_for_listing(&url).await?;
-    let read_rows = async {
-        let points = stream::iter(volume.list_history().await?);
-        let reads = points.map(|point| describe_point(&volume, point));
-        reads.buffered(CONCURRENT_POINT_READS).try_collect::<Vec<_>>().await
+    let rows = match commits {
+        true => volume.list_commits(describe_manifest).await.map_err(Into::into),
+        false => describe_points(&volume).await,
     };
-    let rows = read_rows.await.with_context(|| format!("cannot read the history of {url}"))?;
-    let rows: Vec<Row> = rows.into_iter().flatten().collect();
+    let rows = rows.with_context(|| format!("cannot read the history of {url}"))?;
     if json {
         return print_text(format_json(&rows));
     }

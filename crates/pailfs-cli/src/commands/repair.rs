@@ -82,6 +82,11 @@ pub(super) fn format_restore_command(url: &str, stored: &StoredVersion) -> Strin
             name.starts_with('-').then(|| "--".into()).into_iter().chain([name]).collect()
         }
     };
+    join_restore_command(url, &source)
+}
+
+/// Returns the shell command that restores what the arguments `source` select.
+pub(super) fn join_restore_command(url: &str, source: &[String]) -> String {
     let words = ["pailfs", "restore", url].into_iter().chain(source.iter().map(String::as_str));
     shlex::try_join(words).expect("a URL and a snapshot name have no NUL")
 }

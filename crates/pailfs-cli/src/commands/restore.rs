@@ -4,27 +4,32 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{ArgGroup, Args};
 use pailfs_engine::{
-    Error, HistoryGap, SnapshotName, StoredVersion, TimeSelector, VersionSelector,
+    Error, HistoryGap, SnapshotName, StoredVersion, TimeSelector, Version, VersionSelector,
 };
 use pailfs_vfs::transfer::RestoreReport;
 
-use super::repair::{format_restore_command, repair_volume};
+use super::repair::{format_restore_command, join_restore_command, repair_volume};
 use super::transfer_arguments::TransferArguments;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::{WriterArguments, run_with_recovery};
 
 #[derive(Args)]
-#[command(group(ArgGroup::new("source").required(true).args(["name", "at"])))]
-#[command(override_usage = "pailfs restore [OPTIONS] <URL> <NAME|--at <TIME>>")]
+#[command(group(ArgGroup::new("source").required(true).args(["name", "at", "at_version"])))]
+#[command(
+    override_usage = "pailfs restore [OPTIONS] <URL> <NAME|--at <TIME>|--at-version <VERSION>>"
+)]
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
     /// The named snapshot whose files replace the current ones
     name: Option<SnapshotName>,
-    /// Restore the newest restore point at or before TIME: 2027-01-08T09:30:00Z, or an age such as 20m
+    /// Restore the newest commit or restore point at or before TIME: 2027-01-08T09:30:00Z, or an age such as 20m
     #[arg(long, value_name = "TIME")]
     at: Option<TimeSelector>,
-    /// Accept a restore point that can lack commits from before TIME, instead of refusing
+    /// Restore the files as of VERSION, which `pailfs history URL --commits` lists
+    #[arg(long, value_name = "VERSION")]
+    at_version: Option<Version>,
+    /// Accept a version that can lack commits from before TIME, instead of refusing
     #[arg(long)]
     allow_earlier: bool,
     /// End once the files are published, without reading all of them to find and repair damage,
@@ -39,10 +44,12 @@ pub struct Arguments {
 
 fn create_gap_error(url: &str, gap: HistoryGap) -> Error {
     let format_command = |point| format_restore_command(url, &StoredVersion::Point(point));
+    let format_commit_command =
+        || join_restore_command(url, &["--at-version".into(), gap.sync_version.to_string()]);
     let mut message = format!(
         "{gap}\nnothing was changed; to drop such commits, pass --allow-earlier (in Python, \
          allow_earlier=True), or run:\n  {}",
-        format_command(gap.point.clone())
+        gap.point.clone().map_or_else(format_commit_command, format_command)
     );
     if let Some(point) = gap.next_point {
         message +=
@@ -53,8 +60,10 @@ fn create_gap_error(url: &str, gap: HistoryGap) -> Error {
 }
 
 pub async fn run_restore(arguments: Arguments) -> Result<()> {
-    let Arguments { url, name, at, allow_earlier, no_verify, writer, transfer } = arguments;
+    let Arguments { url, name, at, at_version, allow_earlier, no_verify, writer, transfer } =
+        arguments;
     let selector = name.map(VersionSelector::Named).or(at.map(VersionSelector::At));
+    let selector = selector.or(at_version.map(VersionSelector::Version));
     let selector = selector.expect("the argument group is required");
     let volume = transfer.connect_volume(&url).await?;
     let check_gap = |gap: HistoryGap| {

@@ -28,13 +28,14 @@ use crate::serving::{Daemon, convert_open_error, read_stored_volume};
 use crate::start_mode::StartMode;
 
 /// The starts of the arguments in which the volumes of one daemon can differ.
-const VOLUME_ARGUMENTS: [&str; 6] = [
+const VOLUME_ARGUMENTS: [&str; 7] = [
     RESTART_ARGUMENT,
     STANDBY_ARGUMENT,
     FIRST_NAME_ARGUMENT,
     "--sharing-key=",
     "--snapshot=",
     "--at=",
+    "--at-version=",
 ];
 
 #[derive(Args)]
@@ -44,7 +45,7 @@ const VOLUME_ARGUMENTS: [&str; 6] = [
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
     pub url: String,
-    /// With --snapshot or --at, share the version among the clients that give KEY
+    /// With --snapshot, --at or --at-version, share the version among the clients that give KEY
     #[arg(long, value_name = "KEY", requires = "stored_version")]
     sharing_key: Option<String>,
     /// Refuse an attach while the daemon has this many open volumes

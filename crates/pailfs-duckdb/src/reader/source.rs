@@ -55,7 +55,7 @@ impl Source {
 
     /// Whether the source shows one version forever.
     pub fn is_named_snapshot(&self) -> bool {
-        matches!(self.command.role, DaemonRole::NamedSnapshot(_) | DaemonRole::RestorePoint(_))
+        !matches!(self.command.role, DaemonRole::Reader | DaemonRole::Writer)
     }
 
     /// Returns the last session, which may have ended.

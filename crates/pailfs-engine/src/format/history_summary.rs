@@ -17,6 +17,9 @@ pub struct HistorySummary {
     /// The restore points of these versions are deleted, even if their objects exist.
     #[prost(message, repeated, tag = "4")]
     pub deleted_ranges: Vec<VersionRange>,
+    /// The earlier versions of the commit journal have expired. It only rises.
+    #[prost(uint64, tag = "5")]
+    pub journal_start: u64,
 }
 
 /// The clocks of the first collector that listed `key`, after that listing.

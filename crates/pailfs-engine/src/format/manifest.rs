@@ -7,7 +7,7 @@
 //! - No two manifests have the same bytes, since an ETag can be the MD5 of the body: each has a
 //!   new version or a new revision of its settings, and rivals for one version differ in their
 //!   writer id.
-//! - Its size does not depend on the number of commits.
+//! - Its size does not depend on the number of commits, apart from the bounded entries of its journal.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::manifest_fields::{decode_manifest, encode_manifest};
 use super::{
-    Base, ChunkRef, Envelope, Format, HashSeed, Index, ObjectId, Replication, Settings, Value,
-    VolumeId, WriterId, decode_value, encode_value,
+    Base, ChunkRef, CommitJournal, Envelope, Format, HashSeed, Index, ObjectId, Replication,
+    Settings, Value, VolumeId, WriterId, decode_value, encode_value,
 };
 use crate::{ChunkKey, Epoch, Error, Result, Version};
 
@@ -65,6 +65,9 @@ pub struct Manifest {
     /// Unknown in format 1, and in a manifest of an earlier release.
     #[serde(skip)]
     pub has_owner_record: Option<bool>,
+    /// Rebuilds the most recent predecessors. Only format 3 has it.
+    #[serde(skip)]
+    pub journal: Option<CommitJournal>,
     /// Set in a replica, and in a volume that has been promoted from one.
     #[serde(skip)]
     pub replication: Option<Replication>,

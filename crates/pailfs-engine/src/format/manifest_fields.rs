@@ -12,8 +12,9 @@ use super::envelope::count_nanoseconds;
 use super::replication::REPLICA_FEATURE;
 use super::settings::FORMAT_3_FEATURE;
 use super::{
-    Base, FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge, Replication, Settings,
-    Usage, VolumeId, WriterId, WriterRecord, decode_fields, decode_value, encode_value,
+    Base, CommitJournal, FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge,
+    Replication, Settings, Usage, VolumeId, WriterId, WriterRecord, decode_fields, decode_value,
+    encode_value,
 };
 use crate::{Epoch, Result, Version};
 
@@ -50,6 +51,8 @@ struct ManifestFields {
     settings: SettingsFields,
     #[prost(bool, optional, tag = "15")]
     has_owner_record: Option<bool>,
+    #[prost(message, optional, tag = "40")]
+    journal: Option<CommitJournal>,
     #[prost(message, repeated, tag = "45")]
     bases: Vec<Base>,
     #[prost(message, optional, tag = "50")]
@@ -84,6 +87,8 @@ struct SettingsFields {
     min_age_nanoseconds: u64,
     #[prost(message, repeated, tag = "5")]
     previous_min_ages: Vec<PreviousMinAgeFields>,
+    #[prost(uint64, optional, tag = "40")]
+    commit_window_nanoseconds: Option<u64>,
 }
 
 #[derive(Message)]
@@ -107,6 +112,7 @@ impl From<&Settings> for SettingsFields {
             features,
             retention_nanoseconds: count_nanoseconds(settings.retention),
             min_age_nanoseconds: count_nanoseconds(settings.min_age),
+            commit_window_nanoseconds: settings.commit_window.map(count_nanoseconds),
             previous_min_ages: settings.previous_min_ages.iter().map(convert_previous).collect(),
         }
     }
@@ -127,6 +133,7 @@ impl From<SettingsFields> for Settings {
             features,
             retention: Duration::from_nanos(fields.retention_nanoseconds),
             min_age: Duration::from_nanos(fields.min_age_nanoseconds),
+            commit_window: fields.commit_window_nanoseconds.map(Duration::from_nanos),
             previous_min_ages: fields.previous_min_ages.iter().map(convert_previous).collect(),
         }
     }
@@ -157,6 +164,7 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
         bases: manifest.bases.clone(),
         settings: (&manifest.settings).into(),
         has_owner_record: manifest.has_owner_record,
+        journal: manifest.journal.clone(),
         replication: manifest.replication.clone(),
     };
     fields
@@ -197,6 +205,7 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
         bases: fields.bases,
         settings: fields.settings.into(),
         has_owner_record: fields.has_owner_record,
+        journal: fields.journal,
         replication: fields.replication,
     })
 }

@@ -7,6 +7,7 @@ mod chunk;
 mod envelope;
 mod heartbeat;
 mod history_summary;
+mod journal;
 mod layer;
 mod lease;
 mod lineage;
@@ -26,6 +27,8 @@ pub use chunk::{ChunkRef, ContentHash, Location, MAX_CHUNK_BYTES, compress_chunk
 pub use envelope::{Envelope, Format, TaggedRecord, decode_fields, decode_value, encode_value};
 pub use heartbeat::{DormancyRecord, Heartbeat, HeartbeatRequest, OwnerRecord};
 pub use history_summary::{FirstListing, HistorySummary, VersionRange};
+pub(crate) use journal::convert_commit_time;
+pub use journal::{CommitJournal, JournalEntry};
 pub use layer::{Entry, Index, Key, Layer, TableRef, Value};
 pub use lease::LeaseRecord;
 pub use lineage::{CopyReceipt, Lineage};

@@ -6,6 +6,7 @@ use super::{Format, Manifest, WriterId};
 use crate::{Error, Result, Version};
 
 const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+const DEFAULT_COMMIT_WINDOW: Duration = Duration::from_secs(60 * 60);
 /// Marks the manifest of a deleted volume, which a release without tombstones thus refuses.
 const TOMBSTONE_FEATURE: &str = "deleted-volume";
 /// The stored form of [`Format::V3`], in [`Features::collector`]. Decoding removes it from the list.
@@ -26,6 +27,8 @@ pub struct Settings {
     pub features: Features,
     /// How long restore points are kept.
     pub retention: Duration,
+    /// Replaces the default of [`Settings::get_commit_window`].
+    pub commit_window: Option<Duration>,
     /// How long a superseded version is kept, for readers without a lease.
     pub min_age: Duration,
     /// The longer minimum ages that such readers may still rely on.
@@ -74,9 +77,17 @@ impl Settings {
             format,
             features: Features::default(),
             retention: if format == Format::V1 { Duration::ZERO } else { DEFAULT_RETENTION },
+            commit_window: None,
             min_age: Duration::ZERO,
             previous_min_ages: Vec::new(),
         }
+    }
+
+    /// Returns how long a superseded commit stays in the journal: at most the retention, and zero before
+    /// format 3.
+    pub fn get_commit_window(&self) -> Duration {
+        let window = self.commit_window.unwrap_or(DEFAULT_COMMIT_WINDOW).min(self.retention);
+        if self.format >= Format::V3 { window } else { Duration::ZERO }
     }
 }
 

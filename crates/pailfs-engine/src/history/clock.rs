@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use super::Entry;
 
 /// For a retention up to this the longest interval counts too, so that one `pailfs gc` applies it.
-const MAX_UNCONFIRMED_LIMIT: Duration = Duration::from_secs(60);
+pub(super) const MAX_UNCONFIRMED_LIMIT: Duration = Duration::from_secs(60);
 
 pub(super) struct HistoryClock {
     /// The times of the entries before `now`, and `now`, in ascending order.

@@ -14,6 +14,7 @@
 //!   point, and sorts after all of them, so a listing that has a later point has the pin.
 
 mod clock;
+mod commit_window;
 mod plan;
 mod summary;
 #[cfg(test)]
@@ -34,7 +35,7 @@ use crate::format::{Envelope, Manifest, VolumeId};
 use crate::keys::HISTORY_PREFIX;
 use crate::rollback::ManifestOrigin;
 use crate::stored_version::StoredManifest;
-use crate::{Epoch, Result, Version, Volume};
+use crate::{Epoch, Result, TimeSelector, Version, Volume};
 
 /// The size of a restore point that is being stored.
 pub(crate) const PENDING_BYTES: usize = 8;
@@ -72,6 +73,11 @@ impl RestorePoint {
     pub fn get_latest_time(&self) -> SystemTime {
         let since_epoch = self.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         self.time + SAME_TIME_STEP * (999 - since_epoch.subsec_micros() % 1000)
+    }
+
+    /// Whether `selector` is a time that pailfs prints for this restore point.
+    pub(crate) fn is_named_by(&self, selector: TimeSelector) -> bool {
+        [self.time, self.get_latest_time()].map(TimeSelector::Absolute).contains(&selector)
     }
 }
 

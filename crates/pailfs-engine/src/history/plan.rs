@@ -25,6 +25,8 @@ pub(crate) struct HistoryPlan {
     pub obsolete_keys: BTreeSet<String>,
     /// The minimum age protects this version and every later one.
     pub oldest_version: Version,
+    /// The start of the commit journal for later rounds, if it rises.
+    pub journal_start: Option<Version>,
     /// The earlier minimum ages that protect no version any more.
     pub lapsed_min_ages: Vec<PreviousMinAge>,
     /// The version to store a time mark for.
@@ -32,7 +34,8 @@ pub(crate) struct HistoryPlan {
     /// After this time, the restore points that have exceeded a short retention on the store's clock
     /// have expired.
     pub expiry_delay: Duration,
-    /// No kept restore point expires before this time has passed. `None` if none ever does.
+    /// No kept restore point expires before this time has passed, nor does the whole commit journal. `None`
+    /// if neither ever does.
     pub next_expiry_delay: Option<Duration>,
     /// The summary to store, if it has changed.
     pub summary: Option<StoredSummary>,

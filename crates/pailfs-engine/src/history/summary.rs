@@ -1,4 +1,5 @@
-//! The summary of the history: a second clock for its entries, and the deleted restore points.
+//! The summary of the history: a second clock for its entries, the deleted restore points, and the start
+//! of the [commit journal](crate::journal).
 //!
 //! Invariants:
 //!
@@ -94,6 +95,7 @@ impl History {
             entry.kind != EntryKind::PendingRestorePoint && !plan.obsolete_keys.contains(&entry.key)
         };
         let mut record = old.clone();
+        record.journal_start = plan.journal_start.map_or(old.journal_start, |start| start.0);
         record.first_listings =
             self.entries.iter().filter(is_recorded).map(describe_listing).collect();
         record.deleted_ranges.sort_by_key(|range| range.first);
@@ -136,8 +138,9 @@ impl Volume {
         {
             // This fails if `other` can belong to the next volume at the URL.
             self.read_manifest().await?;
-            let StoredSummary { record: HistorySummary { mut deleted_ranges, .. }, object } =
-                self.decode_history_summary(other);
+            let StoredSummary { record: other, object } = self.decode_history_summary(other);
+            let HistorySummary { mut deleted_ranges, journal_start, .. } = other;
+            record.journal_start = record.journal_start.max(journal_start);
             deleted_ranges.retain(|range| !record.deleted_ranges.contains(range));
             record.deleted_ranges.extend(deleted_ranges);
             condition = Condition::from_object(object);

@@ -8,9 +8,8 @@ use std::time::SystemTime;
 use futures::future::join;
 
 use super::{Maintenance, RoundState};
-use crate::collector::{Protection, RoundBasis, is_referenced};
+use crate::collector::{Protection, RoundBasis};
 use crate::format::{Manifest, ObjectId, PreviousMinAge};
-use crate::lease_expiry::LeaseExpiry;
 use crate::writer::Edit;
 use crate::{Error, Result};
 
@@ -37,7 +36,7 @@ impl Maintenance {
         let delete_retired = self.delete_retired(retired, &protection);
         let (collected, swept) = join(
             delete_retired,
-            self.sweep_orphans(round, store_time, &protection.expiry, max_clean_pages),
+            self.sweep_orphans(round, store_time, &protection, max_clean_pages),
         )
         .await;
         collected.and(swept)
@@ -50,14 +49,14 @@ impl Maintenance {
         store_time: SystemTime,
     ) -> Result<(Vec<ObjectId>, Protection)> {
         let (state, volume) = (&self.state, &self.state.volume);
-        let (mut retired, origin, version) = {
+        let (mut retired, origin, version, journal_start) = {
             let mut liveness = self.liveness.lock().await;
             let snapshot = state.get_snapshot();
             liveness.catalog.update(volume, snapshot.get_manifest()).await?;
             let origin = snapshot.get_manifest().get_origin();
             drop(snapshot);
             let version = origin.version.min(state.version_pins.get_oldest_version());
-            (liveness.catalog.list_retired(), origin, version)
+            (liveness.catalog.list_retired(), origin, version, liveness.catalog.journal_start)
         };
         let (own_lease_key, started_at) = (state.lease.get_valid_key(), volume.get_time());
         let basis = RoundBasis {
@@ -65,6 +64,7 @@ impl Maintenance {
             started_at,
             origin,
             version,
+            journal_start,
             is_writer: true,
             own_lease_key,
             is_dry_run: false,
@@ -79,9 +79,9 @@ impl Maintenance {
         let base_records = retired.extract_if(.., |(id, _)| volume.is_base_object(*id));
         let base_objects = Vec::from_iter(base_records.map(|(object_id, _)| object_id));
         self.liveness.lock().await.deleted_objects.extend(base_objects);
-        let kept_versions = &protection.history.kept_versions;
-        round.has_garbage = retired.iter().any(|(_, record)| !is_referenced(record, kept_versions));
         round.next_expiry_at = protection.history.next_expiry_delay.map(|delay| started_at + delay);
+        state.journal.record_start(protection.get_next_journal_start());
+        round.has_garbage = retired.iter().any(|(_, record)| !protection.is_history(record));
         let deletable = retired.iter().filter(|(_, record)| protection.allows_deletion(record));
         Ok((deletable.map(|(object_id, _)| *object_id).collect(), protection))
     }
@@ -120,12 +120,12 @@ impl Maintenance {
         Ok(())
     }
 
-    /// Continues the listing where the last round stopped, and deletes the orphans in it.
+    /// Continues the listing where the last round stopped, and deletes its orphans and expired segments.
     async fn sweep_orphans(
         &self,
         round: &mut RoundState,
         store_time: SystemTime,
-        expiry: &LeaseExpiry,
+        protection: &Protection,
         max_clean_pages: usize,
     ) -> Result<()> {
         let (state, volume) = (&self.state, &self.state.volume);
@@ -138,9 +138,14 @@ impl Maintenance {
             // A failed writer drops the pins of a commit that may still land.
             state.check_failure()?;
             page.objects.retain(|object| {
-                volume.is_orphan(object, store_time, &liveness.catalog, expiry, |id| {
-                    !pins.contains(id)
-                })
+                protection.is_expired_segment(volume, &object.key)
+                    || volume.is_orphan(
+                        object,
+                        store_time,
+                        &liveness.catalog,
+                        &protection.expiry,
+                        |id| !pins.contains(id),
+                    )
             });
             drop(liveness);
 

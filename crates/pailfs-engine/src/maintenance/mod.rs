@@ -15,7 +15,7 @@ mod restore_points;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use compaction_budget::CompactionBudget;
 use futures::future::{OptionFuture, join};
@@ -65,7 +65,7 @@ struct RoundState {
     /// The pages that the sweep has listed in this pass over the volume, and in the last whole one.
     swept_page_count: usize,
     pass_page_count: Option<usize>,
-    /// Whether the last round has found a retired object that no kept restore point protects.
+    /// Whether the last round has found a retired object that no kept restore point or commit protects.
     has_garbage: bool,
     /// The [`Volume::get_time`](crate::Volume::get_time) at which the next restore point can expire.
     next_expiry_at: Option<Duration>,
@@ -160,6 +160,14 @@ impl Maintenance {
         Box::new((round, liveness))
     }
 
+    /// Returns a recent time of the store, and corrects the clock of commit times by it.
+    async fn read_store_time(&self) -> Result<SystemTime> {
+        let (volume, started_at) = (&self.state.volume, self.state.volume.get_time());
+        let store_time = volume.store.read_store_time().await?;
+        self.state.journal.clock.record_reading(volume, store_time, started_at);
+        Ok(store_time)
+    }
+
     /// Runs only the first step of a round, without delay.
     pub async fn run_flush(&self) -> Result<()> {
         self.state.expedite_edits();
@@ -176,13 +184,13 @@ impl Maintenance {
         let volume = &self.state.volume;
         let mut round = self.round.lock().await;
         // An early time is safe, but it understates the age of leases by the flush's delay.
-        let early_time = flush_delay.is_zero().then(|| volume.store.read_store_time());
+        let early_time = flush_delay.is_zero().then(|| self.read_store_time());
         let (flushed, early_time) =
             join(self.run_recorded_flush(flush_delay), OptionFuture::from(early_time)).await;
         let compacted = volume.run_recorded("compaction", self.compact_objects(flush_delay)).await;
         let store_time = match early_time {
             Some(store_time) => store_time,
-            None => volume.store.read_store_time().await,
+            None => self.read_store_time().await,
         };
         let collect =
             async { self.collect_garbage(&mut round, store_time?, !flush_delay.is_zero()).await };

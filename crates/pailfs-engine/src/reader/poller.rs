@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Head;
 use crate::format::Manifest;
+use crate::keys::MANIFEST_KEY;
 use crate::lease::{Lease, LeaseTerm};
 use crate::reopen::{ReopenSource, ReopenedLeases};
 use crate::snapshot::VersionPins;
@@ -43,7 +44,8 @@ pub(super) struct Poller {
     pub pins: Arc<VersionPins>,
     pub lease: Lease,
     pub reopened_leases: Arc<ReopenedLeases>,
-    /// Set if the head is a named snapshot or a restore point: its key, and the error if it is gone.
+    /// Set if the head is a named snapshot or a restore point: its key, and the error if it is gone. A
+    /// version of the commit journal has the manifest's key.
     pub stored_version: Option<(String, Error)>,
     pub head: watch::Sender<Head>,
     pub state: Mutex<PollState>,
@@ -355,9 +357,13 @@ impl Poller {
         (key, missing_error): &(String, Error),
         known: &Head,
     ) -> Result<()> {
-        let is_unchanged = match store.get_if_changed(key, &known.etag).await {
-            Err(StoreError::NotFound(_)) => false,
-            result => result?.is_none_or(|object| object.etag == known.etag),
+        let is_unchanged = if key == MANIFEST_KEY {
+            Box::pin(self.volume.is_in_journal(known.snapshot.get_manifest())).await?
+        } else {
+            match store.get_if_changed(key, &known.etag).await {
+                Err(StoreError::NotFound(_)) => false,
+                result => result?.is_none_or(|object| object.etag == known.etag),
+            }
         };
         match known.snapshot.get_lease_term() {
             _ if is_unchanged => Ok(()),

@@ -1,11 +1,11 @@
-//! Opening the named snapshot or the restore point that an earlier process had open, by its version.
+//! Opening the named snapshot, the restore point or the commit that an earlier process had open, by its version.
 
 use std::sync::Arc;
 
 use pailfs_store::ETag;
 
 use super::{Reader, ReopenSource};
-use crate::format::Manifest;
+use crate::format::{Format, Manifest};
 use crate::stored_version::StoredManifest;
 use crate::{Error, Result, VersionSelector, Volume};
 
@@ -23,6 +23,12 @@ impl Reader {
                 Err(Error::LeaseExpired) => {}
                 result => return result,
             }
+        }
+        if !matches!(selector, VersionSelector::Named(_))
+            && manifest.get_format() >= Format::V3
+            && let Some(reader) = Self::open_journaled(volume, manifest.clone()).await?
+        {
+            return Ok(reader);
         }
         // No record protects the version, so it expires with the reader's lease.
         let stored_version = Some((super::poller::UNWRITTEN_KEY.into(), Error::LeaseExpired));

@@ -1,13 +1,13 @@
 //! The one task that replaces the manifest, which is the only commit point.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_store::{Condition, ETag, Priority, PutOutcome};
-use tokio::sync::{SetOnce, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep_until, timeout};
 
 use super::{LogObject, ObjectPin, WriterState};
@@ -78,10 +78,35 @@ impl WriterState {
         drop(self.edits.send(Request::Expedite));
     }
 
+    /// Returns the successor of `previous` that has `edits`.
+    fn apply_edits<'a>(
+        &self,
+        previous: &Manifest,
+        edits: impl Iterator<Item = &'a mut Edit>,
+    ) -> Manifest {
+        let mut manifest = previous.create_successor();
+        // An earlier release's change of the settings drops this field.
+        manifest.has_owner_record = Some(self.owner_etag.lock().is_some());
+        let mut inline_uploads = self.journal.inline_uploads.lock();
+        for edit in edits {
+            edit.apply.take().into_iter().for_each(|apply| apply(&mut manifest));
+            for (object, body) in &edit.inline_objects {
+                manifest.inline_objects.insert(object.get_id(), body.clone());
+                inline_uploads.insert(object.get_id(), object.stored.clone());
+            }
+        }
+        let stored_uploads = inline_uploads.extract_if(.., |_, stored| stored.initialized());
+        let stored_ids: BTreeSet<ObjectId> = stored_uploads.map(|(id, _)| id).collect();
+        manifest.inline_objects.retain(|object_id, _| !stored_ids.contains(object_id));
+        self.journal.update_journal(&mut manifest, previous, &stored_ids, self.volume.get_time());
+        manifest
+    }
+
     /// Makes `manifest`, whose PUT was first sent at `sent_at`, the head.
     fn record_publication(&self, manifest: Manifest, etag: ETag, sent_at: Duration) {
         *self.head.lock() = (Snapshot::new(&self.volume, manifest, &self.version_pins), etag);
         self.record_confirmation(sent_at);
+        self.journal.head_changed.notify_one();
         if self.needs_flush() {
             self.flush_needed.notify_one();
         }
@@ -112,9 +137,6 @@ impl WriterState {
 }
 
 pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Requests) {
-    // The inline objects of this writer. An inherited one may never be uploaded, and stays inline
-    // until compaction has emptied it.
-    let mut inline_uploads: BTreeMap<ObjectId, Arc<SetOnce<()>>> = BTreeMap::new();
     while let Some(first_request) = requests.recv().await {
         let Request::Publish(edit, reply) = first_request else { continue };
         let max_delay = edit.max_delay;
@@ -135,20 +157,9 @@ pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Request
         }
 
         let (snapshot, etag) = state.head.lock().clone();
-        let mut manifest = snapshot.get_manifest().create_successor();
+        let edits = group.iter_mut().map(|(edit, _)| edit);
+        let manifest = state.apply_edits(snapshot.get_manifest(), edits);
         drop(snapshot);
-        // An earlier release's change of the settings drops this field.
-        manifest.has_owner_record = Some(state.owner_etag.lock().is_some());
-        for (edit, _) in &mut group {
-            edit.apply.take().into_iter().for_each(|apply| apply(&mut manifest));
-            for (object, body) in &edit.inline_objects {
-                manifest.inline_objects.insert(object.get_id(), body.clone());
-                inline_uploads.insert(object.get_id(), object.stored.clone());
-            }
-        }
-        for (object_id, _) in inline_uploads.extract_if(.., |_, stored| stored.initialized()) {
-            manifest.inline_objects.remove(&object_id);
-        }
         let version = manifest.version;
         let (is_published, failure) = replace_manifest(&state, manifest, etag).await;
         if let Some(error) = failure {

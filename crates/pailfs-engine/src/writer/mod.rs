@@ -57,6 +57,7 @@ pub(crate) use uploader::Uploader;
 pub use uploader::{ChunkSlot, StagedChunk};
 
 use crate::format::{MAX_CHUNK_BYTES, Manifest};
+use crate::journal::{JournalRecorder, store_segments};
 use crate::lease::{Lease, LeaseHolder};
 use crate::maintenance::Maintenance;
 use crate::snapshot::VersionPins;
@@ -89,6 +90,7 @@ pub(crate) struct WriterState {
     pub allocator: Arc<ObjectAllocator>,
     pub version_pins: Arc<VersionPins>,
     pub lease: Lease,
+    pub journal: JournalRecorder,
     /// Notified when the recent layers should be flushed before the next round of maintenance.
     pub flush_needed: Notify,
     /// Cancelled after `failure` is set.
@@ -122,6 +124,7 @@ impl WriterState {
             lease: Lease::new(volume, &version_pins, LeaseHolder::Writer(manifest.epoch)),
             head: Mutex::new((Snapshot::new(volume, manifest, &version_pins), etag)),
             version_pins,
+            journal: JournalRecorder::new(volume),
             flush_needed: Notify::new(),
             shutdown: CancellationToken::new(),
             failure: OnceLock::new(),
@@ -241,6 +244,8 @@ impl Writer {
         tracing::info!(%epoch, version = %opened_version, "opened as the writer");
         volume.spawn_task(&state.shutdown, committer::run_committer(state.clone(), requests));
         monitor::start_monitoring(&state);
+        let opened_at = *state.confirmed_at.lock();
+        volume.spawn_task(&state.shutdown, store_segments(state.clone(), opened_at));
         let buffer_bytes = volume.options.get_upload_buffer_bytes();
         Self {
             uploader: Uploader::new(&state, Priority::Foreground, buffer_bytes),

@@ -67,6 +67,9 @@ pub(super) async fn acquire_epoch(
             }
         }
         volume.options.apply_replica_takeover(&mut manifest);
+        if current.epoch > Epoch(0) {
+            manifest.record_predecessor(&current, |_| false);
+        }
         let competing: Option<Object> =
             match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
                 PutOutcome::Superseded(competing) => competing,

@@ -92,7 +92,7 @@ impl Recovery {
             self.check_source(&source).await?;
             // A volume that was idle can get a commit until the takeover.
             let check_still_idle = |manifest: &Manifest| match &gap {
-                Some(gap) if gap.sync_version != manifest.sync_version => check_gap(gap.clone()),
+                Some(gap) if !gap.is_empty_in(manifest) => check_gap(gap.clone()),
                 _ => Ok(()),
             };
             let writer = self.sessions.open_writer(fences_writer, check_still_idle).await?;

@@ -94,6 +94,21 @@ pub fn check_manifest(payload: &[u8]) -> bool {
     decode_payload(payload).inspect(check_decoded_manifest).is_some()
 }
 
+/// The payload is a manifest, such as a segment. Each predecessor in its journal must be a valid one too.
+pub fn check_journal(payload: &[u8]) -> bool {
+    let Some(mut manifest) = decode_payload::<Manifest>(payload) else { return false };
+    loop {
+        let version = manifest.version;
+        manifest.get_commit_time();
+        manifest = match manifest.into_predecessor(KEY) {
+            Ok(Some(previous)) => previous,
+            outcome => return outcome.is_ok(),
+        };
+        assert!(manifest.version < version, "the journal would not end");
+        check_decoded_manifest(&manifest);
+    }
+}
+
 pub fn check_named_snapshot(payload: &[u8]) -> bool {
     use NamedSnapshotState::{Confirmed, Pending};
     let Some(record) = decode_payload::<NamedSnapshotRecord>(payload) else { return false };

@@ -82,6 +82,22 @@ pub fn build_manifest(format: Format) -> Manifest {
     manifest.create_takeover(WriterId(3), "host")
 }
 
+/// Returns a manifest whose journal has a takeover, a sync and a flush.
+fn build_journaled_manifest() -> Manifest {
+    let edits: [fn(&mut Manifest); 3] = [
+        |manifest| manifest.writer_id = WriterId(4),
+        |manifest| manifest.metadata = Namespace::default().encode(Format::V3),
+        |manifest| (manifest.chunks, manifest.inline_objects) = Default::default(),
+    ];
+    edits.into_iter().fold(build_manifest(Format::V3), |previous, edit| {
+        let mut manifest = previous.create_successor();
+        edit(&mut manifest);
+        manifest.sync_version = manifest.version;
+        manifest.record_predecessor(&previous, |_| false);
+        manifest
+    })
+}
+
 pub fn build_lease(format: Format) -> LeaseRecord {
     LeaseRecord {
         format,
@@ -149,6 +165,7 @@ pub fn list_tagged_samples() -> Vec<Sample> {
     let heartbeat = Heartbeat { writer_id: 2, nonce: 5, is_closed: true, ..Default::default() };
     let samples: Vec<Sample> = vec![
         ("snapshot_summary", checks::check_snapshot_summary, summary.encode_payload().1),
+        ("journal", checks::check_journal, build_journaled_manifest().encode_payload().1),
         ("heartbeat", checks::check_heartbeat, heartbeat.encode_payload().1),
     ];
     [samples, list_format_samples(Format::V2)].concat()

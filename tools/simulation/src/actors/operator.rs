@@ -1,12 +1,12 @@
 //! One-shot commands: garbage collection, and creating, reading and deleting named snapshots.
 
 use pailfs_engine::Error::{Corrupt, InvalidArgument, LeaseExpired, RestorePointDeleted};
-use pailfs_engine::{SnapshotName, TimeSelector, VersionSelector};
+use pailfs_engine::{SnapshotName, TimeSelector, Version, VersionSelector};
 use pailfs_vfs::{Error, SnapshotSet};
 use tokio::time::sleep;
 
-use super::check_open_error;
 use super::writer::list_written_ranges;
+use super::{check_open_error, check_transient_error};
 use crate::script::check_snapshot;
 use crate::world::Node;
 
@@ -70,8 +70,37 @@ pub(crate) async fn read_snapshot(node: &Node) {
     }
 }
 
-/// Reads a restore point after a delay in which it may be thinned.
-pub(crate) async fn read_restore_point(node: &Node) {
+/// Reads a version of the commit window, or a restore point, after a delay in which it may expire.
+pub(crate) async fn read_history(node: &Node) {
+    let versions = node.get_world().checker.lock().journal.list_versions();
+    let random = node.get_world().get_random();
+    if versions.is_empty() || random.generate_bool(0.5) {
+        return read_restore_point(node).await;
+    }
+    read_commit(node, random.choose_value(&[versions[0], random.choose_value(&versions)])).await;
+}
+
+async fn read_commit(node: &Node, (version, sync_version): (Version, Version)) {
+    let world = node.get_world();
+    let outcome = async {
+        let selector = VersionSelector::Version(version);
+        let snapshots = SnapshotSet::open_version(&node.volume, &selector).await?;
+        assert_eq!(snapshots.get_latest().version, sync_version, "wrong data: version {version}");
+        sleep(world.generate_fault_duration()).await;
+        check_snapshot(world, &snapshots.get_latest(), list_written_ranges).await
+    }
+    .await;
+    let has_expired = version < world.checker.lock().journal.start;
+    match outcome {
+        Ok(()) if has_expired => world.count_event("expired commit read under a lease"),
+        Ok(()) => world.count_event("commit read"),
+        Err(Error::Engine(InvalidArgument(_) | LeaseExpired)) if has_expired => {}
+        Err(Error::Engine(LeaseExpired)) if node.had_faults() => {}
+        Err(error) => check_transient_error(node, "reading a commit", &error),
+    }
+}
+
+async fn read_restore_point(node: &Node) {
     let world = node.get_world();
     let (volume_existed, retention) = (world.has_volume(), world.get_retention());
     let age = world.get_random().generate_duration(retention * 2);

@@ -27,6 +27,7 @@ impl Checker {
         let is_manifest_lost = key == "manifest";
         self.damage = Some(DamageState { object_id, is_manifest_lost, expected_files });
         self.named_versions.remove(key);
+        self.journal.record_damage(object_id);
         self.restore_points.versions.remove(key);
         let mut versions = Vec::new();
         for (version, objects) in &mut self.required_objects {
@@ -89,6 +90,9 @@ impl Checker {
         required.retain(|id| Some(*id) != damaged_id);
         self.required_objects.insert(version, required);
         self.check_objects_exist(bucket, version, "the manifest");
+        if was_lost {
+            self.raise_journal_start(version, None);
+        }
         if was_lost {
             self.count_event("reset of a lost manifest");
         }

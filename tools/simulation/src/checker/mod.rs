@@ -3,6 +3,7 @@
 mod damage;
 mod history;
 mod index;
+mod journal;
 mod manifest;
 mod protection;
 mod restore_points;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use damage::DamageState;
 use history::WriterHistory;
 pub(crate) use history::{FlushedFile, FlushedState};
+pub(crate) use journal::SEGMENT_PREFIX;
 use manifest::DecodedManifest;
 use pailfs_engine::format::{Envelope, Manifest, ObjectId};
 use pailfs_engine::{Epoch, Options, Version};
@@ -44,6 +46,7 @@ pub(crate) struct Checker {
     /// The version of each confirmed named snapshot, by object key.
     pub named_versions: BTreeMap<String, Version>,
     pub restore_points: restore_points::RestorePoints,
+    pub journal: journal::Journal,
     /// When the first manifest of each epoch landed.
     pub epoch_start_times: BTreeMap<Epoch, Duration>,
     /// Set from the injection of damage until its repair.
@@ -83,8 +86,10 @@ impl Checker {
         }
         if key == "manifest" && self.damage.is_some() {
             self.check_manifest_after_damage(bucket);
+            self.check_journal(bucket, now);
         } else if key == "manifest" {
             self.check_manifest(bucket, process_id);
+            self.check_journal(bucket, now);
             self.epoch_start_times.entry(self.head.manifest.epoch).or_insert(now);
         } else if key == "history-summary" {
             self.check_history_summary(bucket, key, now);
@@ -96,6 +101,8 @@ impl Checker {
             self.record_named_snapshot(bucket, key);
         } else if key.starts_with("history/") {
             self.record_history_write(bucket, key, now);
+        } else if key.starts_with(SEGMENT_PREFIX) {
+            self.record_segment(bucket, key);
         } else if let Some(object_id) = self.parse_key(key) {
             let etag = &bucket.objects[key].etag;
             let first_etag = self.object_etags.entry(object_id).or_insert_with(|| etag.clone());
@@ -112,9 +119,12 @@ impl Checker {
         assert!(key != "manifest" && !key.starts_with("snapshots/"), "early delete: {key}");
         if key.starts_with("history/") {
             self.check_history_delete(key, now);
+        } else if key.starts_with(SEGMENT_PREFIX) {
+            self.check_segment_delete(key);
         } else if let Some(object_id) = self.parse_key(key) {
             self.check_unreferenced(key, object_id, now);
             self.check_min_age(key, object_id);
+            self.check_not_journaled(key, object_id);
             self.count_event(match self.head.records.contains_key(&object_id) {
                 true => "delete of a retired object",
                 false if object_id.epoch < self.head.manifest.epoch => "delete of an older orphan",

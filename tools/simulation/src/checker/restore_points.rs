@@ -41,6 +41,7 @@ impl Checker {
     pub(super) fn check_history_summary(&mut self, bucket: &Bucket, key: &str, now: Duration) {
         let summary = HistorySummary::decode(key, &bucket.objects[key].body);
         self.restore_points.summary = summary.expect("a stored summary decodes");
+        self.raise_journal_start(Version(self.restore_points.summary.journal_start), Some(now));
         for (key, version) in self.restore_points.versions.clone() {
             if self.restore_points.summary.is_point_deleted(version) {
                 self.check_history_delete(&key, now);

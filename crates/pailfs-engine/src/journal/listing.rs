@@ -1,0 +1,174 @@
+//! Finding versions in the journal. Nothing here takes a lease.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::SegmentName;
+use super::segment::SEGMENT_PREFIX;
+use crate::format::{Envelope, Format, Manifest};
+use crate::keys::MANIFEST_KEY;
+use crate::{Error, Result, Version, Volume};
+
+const CONCURRENT_SEGMENT_READS: usize = 32;
+
+/// The journal of one manifest.
+pub(super) struct JournalListing {
+    pub head: Manifest,
+    /// The oldest version that had not expired.
+    pub start: Version,
+    /// The head and the unexpired segments, newest first.
+    names: Vec<SegmentName>,
+}
+
+impl Volume {
+    /// Returns the start of the journal of `manifest`, as of a time during the call.
+    pub(super) async fn read_journal_start(&self, manifest: &Manifest) -> Result<Version> {
+        let recorded_start = Version(self.read_history_summary().await?.record.journal_start);
+        Ok(manifest.get_journal_start().max(recorded_start))
+    }
+
+    /// Lists the journal of `head`, which was read before the call. The segments that have the entries
+    /// which it omits were stored before it.
+    pub(super) async fn list_journal(&self, head: Manifest) -> Result<JournalListing> {
+        let list_objects = async { Ok(self.store.list(SEGMENT_PREFIX).await?) };
+        let (objects, start) = try_join(list_objects, self.read_journal_start(&head)).await?;
+        let segments = objects.iter().filter_map(|object| SegmentName::parse_key(&object.key));
+        let segments = segments.filter(|name| {
+            name.volume_id == head.volume_id
+                && head.is_descendant_of(name.origin)
+                && !name.is_expired(head.volume_id, start)
+                && name.origin.version < head.version
+        });
+        let mut names = Vec::from_iter(segments.chain([SegmentName::new(&head)]));
+        names.sort_by_key(|name| Reverse(name.origin.version));
+        Ok(JournalListing { head, start, names })
+    }
+
+    /// Returns the result of `describe` for each commit of the window, oldest first. `describe` gets the
+    /// commit's time, and its last manifest. Fails unless the volume has format 3.
+    pub async fn list_commits<T>(
+        &self,
+        describe: impl Fn(SystemTime, &Manifest) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let (head, _) = self.read_manifest().await?;
+        head.require_format(Format::V3, "the list of commits")?;
+        let journal = &self.list_journal(head).await?;
+        let read_segment = async |name| match journal.read_segment(self, name).await {
+            Err(error @ Error::Corrupt { .. }) => {
+                tracing::warn!("{error}; the list omits its commits");
+                Ok(Default::default())
+            }
+            result => result,
+        };
+        let reads = stream::iter(&journal.names).map(read_segment);
+        let (mut segments, mut commits) =
+            (reads.buffered(CONCURRENT_SEGMENT_READS), BTreeMap::new());
+        while let Some((key, mut next)) = segments.try_next().await? {
+            while let Some(manifest) = next.filter(|manifest| manifest.version >= journal.start) {
+                if let Some(time) = manifest.get_commit_time()
+                    && !commits.contains_key(&manifest.sync_version)
+                {
+                    commits.insert(manifest.sync_version, describe(time, &manifest)?);
+                }
+                next = manifest.into_predecessor(&key)?;
+            }
+        }
+        Ok(commits.into_values().collect())
+    }
+}
+
+impl JournalListing {
+    /// Returns the key of `name` and its newest manifest, unless it has been deleted since the listing.
+    async fn read_segment(
+        &self,
+        volume: &Volume,
+        name: &SegmentName,
+    ) -> Result<(String, Option<Manifest>)> {
+        if name.origin.version == self.head.version {
+            return Ok((MANIFEST_KEY.into(), Some(self.head.clone())));
+        }
+        let key = name.format_key();
+        let Some(object) = volume.store.get(&key).await? else { return Ok((key, None)) };
+        let manifest = Manifest::decode(&key, &object.body)?;
+        if SegmentName::new(&manifest).format_key() != key {
+            let cause = format!("it holds another segment, of version {}", manifest.version);
+            return Err(Error::corrupt(&key, cause));
+        }
+        Ok((key, Some(manifest)))
+    }
+
+    /// Returns the newest manifest of `name` that `is_selected` accepts, unless it has expired.
+    async fn search_segment(
+        &self,
+        volume: &Volume,
+        name: &SegmentName,
+        is_selected: impl Fn(&Manifest) -> bool,
+    ) -> Result<Option<Manifest>> {
+        let (key, mut next) = self.read_segment(volume, name).await?;
+        while let Some(manifest) = next.take_if(|manifest| !is_selected(manifest)) {
+            next = manifest.into_predecessor(&key)?;
+        }
+        Ok(next.filter(|manifest| manifest.version >= self.start))
+    }
+
+    /// Returns the last manifest that has the files of `version`. It outlives the earlier ones.
+    pub async fn find_version(
+        &self,
+        volume: &Volume,
+        version: Version,
+    ) -> Result<Option<Manifest>> {
+        if self.head.replication.is_some()
+            && let Some(manifest) = self.find_source_version(volume, version).await?
+        {
+            return Ok(Some(manifest));
+        }
+        let name = self.names.iter().find(|name| name.first_sync_version <= version);
+        let Some(name) = name else { return Ok(None) };
+        let found = self.search_segment(volume, name, |m| m.sync_version <= version).await?;
+        // An earlier one shows that `version` was skipped, or that its segment is missing.
+        Ok(found.filter(|manifest| manifest.version >= version))
+    }
+
+    /// Returns the last manifest in which a replica has had `version` of its source. Keys do not show those
+    /// versions, so this is a binary search for the oldest segment that ends with a later state.
+    async fn find_source_version(
+        &self,
+        volume: &Volume,
+        version: Version,
+    ) -> Result<Option<Manifest>> {
+        let is_later = |manifest: Manifest| {
+            manifest.replication.is_some_and(|replication| {
+                replication.promotion_version.is_some()
+                    || replication.commit.is_some_and(|commit| commit.version > version.0)
+            })
+        };
+        let (mut low, mut high) = (0, self.names.len());
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            let (_, manifest) = self.read_segment(volume, &self.names[middle]).await?;
+            if manifest.is_some_and(is_later) { low = middle } else { high = middle }
+        }
+        let has_version =
+            |m: &Manifest| m.get_source_commit().is_some_and(|c| c.version == version.0);
+        self.search_segment(volume, &self.names[low], has_version).await
+    }
+
+    /// Returns the last manifest of the newest commit at or before `time`.
+    pub async fn find_time(&self, volume: &Volume, time: SystemTime) -> Result<Option<Manifest>> {
+        let is_in_time = |other: Option<SystemTime>| other.is_some_and(|other| other <= time);
+        let index = self.names.iter().position(|name| is_in_time(name.get_earliest_time()));
+        let Some(index) = index else { return Ok(None) };
+        let name = &self.names[index];
+        let found = self.search_segment(volume, name, |m| is_in_time(m.get_commit_time())).await?;
+        // Otherwise a missing segment can have a later commit from before `time`.
+        let has_successor = |manifest: &Manifest| {
+            manifest.version < name.origin.version
+                || self.names[..index].iter().any(|next| next.first_version <= manifest.version)
+        };
+        Ok(found.filter(|manifest| index == 0 || has_successor(manifest)))
+    }
+}
