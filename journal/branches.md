@@ -43,16 +43,20 @@ database file is unchanged since the branch started.
 During ingest, the bytes are copies of a manifest that carries a commit inline. One creation reads or writes a manifest up to six times, so it can
 exceed 4 MB if every one of them has 1 MB inline.
 
-| Publishing 210 MB, with the index of 20 GB | Uploaded / changed | Downloaded / changed |
-|---|---|---|
-| Appended blocks | 1.00 | 1.02 |
-| Scattered blocks | 1.00 | 1.07 |
+| Publishing 210 MB; one run each | Index | Uploaded / changed | Downloaded / changed | Target |
+|---|---|---|---|---|
+| Appended blocks | 2 TB | 1.00 | 1.02 | 1.3 |
+| Scattered blocks | 20 GB | 1.00 | 1.07 | |
+| Scattered blocks | 2 TB | 1.01 | **4.33** | Missed |
 
 The changed chunks pass through the command, so each crosses the network twice. A copy inside the store would avoid that, and was not tried. The command also
 downloads each table of the index that has a changed key, 1.4 MB for 32,768 chunks: the comparison needs it, and so does the flush at the close.
+800 scattered blocks touch nearly all 256 tables of 2 TB. The excess of 700 MB fits two downloads of each, since they exceed the table cache; that was
+not profiled, and no fix was tried. The comparison could skip the lookup of a key that only the branch has written, and the flush could be left to the next writer.
 
 ## What went wrong
 
 - The first publish at the index of 2 TB failed with a missing table. `IndexDifference` read the unshared layers of both sides through one volume, which was
   right for two versions of one volume. No test had the 32 shared entries for each unshared one that select this path. The simulation now has them.
-- The simulation first missed the mutation that omits the check of the lease. Only one of 24 breakpoints lay between the open and the pin, so half of the seeds now use that one.
+- The simulation first missed the mutation that omits the check of the lease. More breakpoints before the pin did not help. A held process also held its
+  reads, and the timeout of one of them failed the creation first. A process that is held at a PUT now continues to read.

@@ -21,7 +21,7 @@ use crate::world::World;
 /// Exceeds the time for which any race holds a process.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// The request before which a process is held. It sends no other either until it continues.
+/// The request before which a process is held. It sends no other write either until it continues.
 #[derive(Clone, Copy)]
 pub(super) enum Breakpoint {
     /// The request that follows this many.
@@ -34,6 +34,8 @@ pub(super) enum Breakpoint {
 enum RunState {
     Running,
     Held,
+    /// Reads continue, since some of them would fail the command after their timeout.
+    HeldAtWrite,
     Ended,
 }
 
@@ -54,10 +56,16 @@ impl Control {
                 }
             };
             if self.breakpoint.lock().take_if(is_reached).is_some() {
-                self.state.send_replace(RunState::Held);
+                let held = if method == "PUT" { RunState::HeldAtWrite } else { RunState::Held };
+                self.state.send_replace(held);
             }
         }
-        drop(self.state.subscribe().wait_for(|state| *state != RunState::Held).await);
+        let may_send = |state: &RunState| match state {
+            RunState::Held => false,
+            RunState::HeldAtWrite => matches!(method, "GET" | "LIST"),
+            RunState::Running | RunState::Ended => true,
+        };
+        drop(self.state.subscribe().wait_for(may_send).await);
     }
 }
 
@@ -171,7 +179,7 @@ impl Command {
     pub async fn continue_until(&self, breakpoint: Option<Breakpoint>) {
         let Control { state, .. } = &*self.control;
         *self.control.breakpoint.lock() = breakpoint;
-        if *state.borrow() == RunState::Held {
+        if matches!(*state.borrow(), RunState::Held | RunState::HeldAtWrite) {
             state.send_replace(RunState::Running);
         }
         drop(state.subscribe().wait_for(|state| *state != RunState::Running).await);
