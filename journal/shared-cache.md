@@ -179,4 +179,5 @@ release answers it, where an unknown path would close the connection. A group se
 The first poll after a commit comes early only in a large group. A writer that is a member does not announce its commits, which would help a small one.
 
 `scripts/benchmark peer-notices` repeats that. With [one port for all volumes](many-volumes.md#one-peer-port), one run at a load average of 110 took 8.6 requests for each
-member to join, and had a staleness of 132/436 ms, which includes its sampling from one Python thread.
+member to join, and had a staleness of 132/436 ms, which includes its sampling from one Python thread. A second, at 45, took 9.1 and had 155/802 ms.
+Both **miss** the target of 400 ms. By the code, a duplicate of a notice restarts the pause of 500 ms in `follow_notices` without a poll, and so delays the next version. That was not tested.
