@@ -161,6 +161,8 @@ def test_expiry_frees_the_space_and_spares_a_reader(store, url, start_mount, exp
 def test_lost_segment_never_selects_another_commit(
     store, url, start_mount, export_content, is_deleted
 ):
+    # A restore point from the writer's start could also have the lost version.
+    store.add_rule("error", client="writer", method="PUT", key_contains="history/", status=403)
     mount = start_mount("writer", writer=True, options=NO_MAINTENANCE)
     [lost_version] = write_commits(mount, url, [b"first"])
     at = datetime.now(UTC).isoformat()
