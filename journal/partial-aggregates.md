@@ -12,7 +12,7 @@ corrections, and nothing with a tenant filter.
 
 `pailfs_duckdb::partials` has the terms and the invariants, and `extension/cpp/reuse/partial_aggregates.hpp` the shape of the plan.
 
-- **Three levels.** A request descends from the regions of the [zone maps](zone-maps.md) to zones and row groups, and stops where it finds a partial. A late change
+- **Three levels,** and since then [slices](partial-slices.md). A request descends from the regions of the [zone maps](zone-maps.md) to zones and row groups, and stops where it finds a partial. A late change
   costs its row group, and the merge of one zone and one region. Only the columns that the query reads count.
 - **The scan selects, not the optimizer.** The joined inputs have been read by then, so their rows can be in the key, whatever plan produced them. A join with one row
   that only bounds a column, as in `time >= (SELECT ...)`, becomes a window. The prototype scanned joined tables itself, and supported no subquery.
@@ -94,13 +94,12 @@ Each rule was removed in turn. The tests are in `tests/extension/test_partial_ag
 | Only deterministic expressions; no FULL join; no recursive CTE | `test_other_queries_run_as_in_stock_duckdb` |
 | A row group whose rows exceeded the budget is not recorded | `test_partials_above_the_budget_are_not_recorded_in_part` |
 | A local time has a margin of a day, and needs the Gregorian calendar | `test_window_of_local_times_can_slide` |
+| The top-N's filter is removed. Another input of a union can set its bound before the scan | `test_top_n_whose_bound_precedes_the_scan_leaves_no_partial_incomplete` |
+| A range of floating-point values is no window | `test_range_of_floating_point_values_is_no_window`, by its counters |
+| Nothing is selected without the joined rows | `test_join_with_an_underestimated_build_side_returns_to_the_stock_plan` |
+| No memo for the tail's keys | `keys_of_the_tail_are_not_memoized`, in Rust |
 
-Four removals fail no test in DuckDB 2.0.1, and that of the rule against floating-point windows was not tried:
-
-- **No memo for the tail's keys.** The last row group is never recorded either, and no other one grows.
-- **The top-N's filter is removed.** It gets its bound only after the aggregate has ended.
-- **Nothing is selected before the joined rows are known.** Every join reads its build side first, also the one that sorts both sides.
-- **A filter of several columns in the scan is in the key.** The tested ones stayed above the scan.
+One rule has no such test: a filter of several columns in the scan is in the key. DuckDB 2.0.1 uses one only to skip row groups, and keeps the condition above the scan.
 
 ## What failed
 
@@ -110,16 +109,13 @@ Four removals fail no test in DuckDB 2.0.1, and that of the rule against floatin
   The benchmarks have neither. A list of 25 query forms found this, and that the allowlist refused every `date_trunc` of a TIMESTAMPTZ.
 - **One unexplained miss.** A join whose sides the reader swaps reused nothing in 1 of 20 rounds of the tests under load, with right answers. It did not recur in 220 further runs,
   which all had the same estimates. One possible cause was found by reading: a key that shared its only slot of the request counts with another busy key was never admitted.
-  Keys now have two slots. That this was the cause is not shown. With two slots, each of 1,656 variants of that join reused partials in its third execution.
+  Keys now have two slots. That this was the cause is not shown, but its probability fits: about three other keys are counted between two requests, so each of a round's
+  50 queries lost its only slot once in 20,000 runs, or one round in 400. With two slots that is below one round in a million. Reading found no dependence on the order of threads.
+  With two slots, each of 1,656 variants of that join reused partials in its third execution.
 - **A wrong guess:** that `(SELECT max(time) FROM t)` was refused for its row estimate. The probe had changed the interval in each execution, which is another query.
 
 ## Not built
 
-- **Units below a row group.** They would cut a late change from 122,880 rows to 16,384, but the next checkpoint rewrites the whole column, which is then scanned anyway.
-  With a checkpoint every 20 commits and a request every 4, that gives 17 instead of 30 row groups for a month (calculated). Keys from hashed values would survive the checkpoint,
-  but the first request would hash the cold blocks serially.
-- **Rows that are inserted late.** A row group with one row that is two days late is an edge for two days. So a window shorter than the largest delay reuses nothing in
-  such row groups. A partial could keep the time of its few late rows as a further group.
 - **Other aggregates and operators:** `min` and `max` of strings, `arg_max`, `median`, `count(DISTINCT)` beside another aggregate, `SELECT DISTINCT`, and nested columns.
 - **Recording in the first execution.** It would save each reader one full scan of each query. But the keys load metadata before the scan starts, which would slow a cold query that
   never repeats. Hits of the result cache could pay for it.

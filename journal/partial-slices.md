@@ -21,7 +21,16 @@ for about 20 changed rows. A checkpoint then rewrote those columns, and each pan
 
 All ran on 8 shared cores at a load average of 60 to 130, so they are CPU times, and one run each unless noted. The base is `d80cbf3`.
 
-SLIDING
+| `sliding`, Python, `--time-scale 0.5`; two alternating runs, all answers checked | Base | Slices |
+|---|---|---|
+| CPU per request, with the advance and the daemon, ms | 34.3; 35.2 | 19.0; 20.5 |
+| Local time over ours (the local file's own times differed twofold) | 5.2; 7.4 | 7.4; 22.3 |
+| Request p99, ms | 173; 210 | 30; 61 |
+| Staleness p99, ms | 364; 841 | 1,149; 1,424 |
+| Second execution of all panels, ms | 1,479; 2,155 | 2,146; 2,268 |
+| Reader's peak RSS, MiB | 492; 501 | 504; 509 |
+
+The local file needs 271 ms of CPU, which is 14 times ours, so the target of 20 is missed. The comparison delays a checkpoint's version by a download, which can explain part of the staleness.
 
 One reader with serial requests, each panel after 4 or 5 commits, and a checkpoint every 20. Slices then had at least 4,096 rows, and the load was higher in their run:
 
@@ -62,7 +71,7 @@ CPU time over DuckDB's plan, on 30 million rows:
 | 4 groups; 250; 1,000 | 1.2; 1.2; 1.3 | 1.5; 1.4; 1.1 |
 | 4,000 groups; 16,000; a million | 2.1; 1.9; 2.6 | 2.2; 1.8; 2.0 |
 
-A slice costs about 4 µs, so the minimum became 8,192 rows. RECORDING
+A slice costs about 4 µs, so the minimum became 8,192 rows. A further run then had 2.8 and 1.7; 1.4, 1.6 and 1.2; 2.4, 1.9 and 2.5. So slices make the recording of a cheap query about a third slower, and the gain from that minimum is within the noise.
 
 - **A first execution still records nothing.** It would take at least 1.2 times DuckDB's plan, which is the limit for a query that never repeats.
 - **A fault that this table found:** a query with 3 million groups took 1.7 to 2 times DuckDB's plan in every execution. Its partials exceeded the budget, and the few that it reused kept it from backing off.

@@ -35,7 +35,16 @@ The target of 1.15 is narrowly missed. That scan reads no data block. It still l
 
 By itself, sharing lowered a reader's peak RSS in `rollups` from 314 to 224 MiB, and the CPU time for each request from 14.9 to 13.7 ms, in one run.
 
+A later run paused for 0.3 s before each warm scan too, since the first one follows an idle time. Over eleven checkpoints of 25 million rows, the median CPU ratio was 1.07 (0.88 to 3.29).
+**Tried and removed:** the warm-up loaded the metadata of columns that an unfiltered scan had read. That gave 0.97 (0.71 to 1.20), but loaded metadata counts as a use of its buffers, so one scan would keep them for ten minutes.
+
+## Digests after a checkpoint
+
+A content key needs its blocks' digests, so a query on loaded blocks waited for a paused daemon. Once an attachment has needed any digest, each new checkpoint now requests those of the file's last 16,384 blocks
+in one call. A first use, and earlier blocks of a file above 4 GiB, still ask the daemon. A timeout would cover those, but make reuse depend on the machine's load.
+
 ## Tests
 
 `tests/extension/test_shared_buffers.py` fails if a free block is shared, if a metadata block is, and if digests are not compared.
 For the first, a last table keeps the file from shrinking, a checkpoint frees a scanned table's blocks, and a bulk commit fills them again.
+It also fails if an unused buffer outlives its checkpoint, and `test_content_keys.py` does if an encrypted database shares buffers or has keys. No test has a pinned handle during an import.

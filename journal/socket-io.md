@@ -88,3 +88,18 @@ reply after each block, which pipelined writes would remove. Those were not buil
 
 On 5 million rows, through the Python package on the extension, a transaction of 5,000 rows has a p50 of 125 ms (60 commits;
 its `COMMIT` has 109 ms), and a new writer's first commit takes 1.69 and 1.83 s. Neither needed a change.
+
+## 4. A scan from the daemon's cache
+
+A new instance scans 795 MB with four threads. The medians of five alternating runs are CPU times, at a load average of 90, where wall times say nothing.
+
+| | Client, ms | Daemon, ms | Sum over the local file |
+|---|---|---|---|
+| Local file | 1,155 | | |
+| Default | 1,580 | 790 | 2.05 |
+| `storage_block_prefetch = 'never'` | 872 | 640 | 1.31 |
+| `read_ahead_depth = 0` | 1,773 | 750 | 2.18 |
+
+So most of the client's excess is DuckDB's prefetch: a staging buffer, a task for each block, and the wake-ups. The daemon's profile has the copies into and out of its buffer, the zeroing of that buffer, and the hash.
+**Neither setting was adopted, and the target of 1.2 is missed.** Without prefetch, a thread waits for each block, where section 1 shows that idle cores hide the daemon's time, and a cold scan would have four reads in flight.
+The remaining design is for the client to read and verify the disk cache's slots itself, without prefetch while they hit. It was not built.
