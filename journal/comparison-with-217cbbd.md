@@ -114,3 +114,18 @@ Not measured: the metadata of 2 TB, a cache of 7%, peers, the first scan after a
 
 - The result cache is off by default, behind `pailfs_reuse_results`. "Off" above is therefore the default.
 - The checkpoint threshold no longer grows by default, so the figures for random keys need `pailfs_max_wal_size = '512MiB'`.
+
+## A cache of 7%, later
+
+`cache-miss --scale 0.3 --time-scale 0.5 --subjects '^[a-z]+$'` ran once for each build, side by side, at a load average near 100. The new build has [slices](partial-slices.md) and plan templates.
+The runs beside a scan and with peers were not repeated. Each cell has `217cbbd`, and then the new build.
+
+| | Dashboards | Wide table | Message threads |
+|---|---|---|---|
+| Store requests a second | 7.0; 6.6 | 36.4; 24.9 | 23.9; 17.6 |
+| Downloaded, MB/s | 2.6; 2.1 | 8.9; 4.9 | 4.1; 3.0 |
+| Request p90, ms | 43; **71** | 689; 547 | 424; 378 |
+| Request p99, ms | 164; 155 | 1,145; 898 | 572; 517 |
+| Cold lookup, MB | 1.2; 1.2 | 8.7; 8.7 | 2.6; 2.6 |
+
+An earlier pair of runs, with `d80cbf3`, had nearly the same requests and bytes, and a dashboard p90 of 47 and 40 ms.

@@ -91,3 +91,5 @@ Each rule was removed in turn, and a test failed.
 | Each vector of a slice passes; an edge is no slice; a slice ends at a vector; one above the budget is not recorded; the tail has no memo | `partials/slice_tests.rs` |
 
 No test covers two rules of the comparison: it reads the new column without replayed updates, and only if the table's types are unchanged.
+
+`differential --reuse --steps 60 --seeds 2 4` fails on both seeds without an update's vector, and without the comparison. In 110 s it did not detect bounds that lack the updates.
