@@ -12,7 +12,7 @@ from golden.upload import upload_golden_volume
 from testkit.mount import run_pailfs
 
 
-@pytest.fixture(params=["format-1", "format-2"])
+@pytest.fixture(params=["format-1", "format-2", "format-3"])
 def expected_digests(request, store):
     return upload_golden_volume(store, request.param)
 

@@ -3,7 +3,8 @@
 Run it once for each new format version, and never again for an old one. The volume has every kind
 of stored structure that outlives a process: log objects, a table, inline entries and objects,
 deleted ranges, retired objects, hints, a lease, confirmed and deleted named snapshots, and since
-format 2 restore points and a lowered minimum age.
+format 2 restore points and a lowered minimum age. Since format 3 it is a promoted replica, and its
+named snapshot is from before the promotion.
 """
 
 import hashlib
@@ -14,6 +15,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from testkit.follower import Follower
 from testkit.mount import Mount, run_pailfs
 from testkit.store import Store
 
@@ -51,7 +53,8 @@ def write_volume(store, scratch):
     def run_command(*arguments):
         run_pailfs(*arguments, environment=environment).check_returncode()
 
-    with Mount(url, scratch / "first", writer=True, environment=environment) as mount:
+    source_url = store.get_url("source")
+    with Mount(source_url, scratch / "first", writer=True, environment=environment) as mount:
         run_sql(mount.latest / "golden.duckdb", FIRST_SESSION)
         with (mount.latest / "später sparse").open("wb", buffering=0) as file:
             for index in range(SPARSE_CHUNK_COUNT):
@@ -59,8 +62,12 @@ def write_volume(store, scratch):
         (mount.latest / "removed").write_bytes(b"only in the named snapshot")
         named_digests = compute_digests(mount.latest)
         mount.unmount()
+    with Follower((store, source_url), (store, url), scratch / "follower") as follower:
+        follower.wait_for_version(1)
+        follower.stop()
     for action, name in (("create", "first"), ("create", "gone"), ("delete", "gone")):
         run_command("snapshot", action, url, name)
+    run_command("promote", url)
     for min_age in ("2h", "1h"):
         run_command("retention", url, f"--min-age={min_age}")
 
@@ -85,7 +92,7 @@ def main():
     output_directory.mkdir()
     with Store(latency_ms=(0, 0)) as store, tempfile.TemporaryDirectory() as scratch:
         digests = write_volume(store, Path(scratch))
-        for key in store.list_objects():
+        for key in store.list_objects("volume/"):
             path = output_directory / "objects" / key.partition("/")[2]
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(store.get_object(key))

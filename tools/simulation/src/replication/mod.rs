@@ -21,6 +21,7 @@ use self::source::{SourceWriter, Syncs, check_files};
 use crate::model::Files;
 use crate::network::Fault;
 use crate::scenario::FAULT_PROBABILITIES;
+use crate::scheduler::Process;
 use crate::world::{Report, World};
 
 const STEP_COUNT: usize = 60;
@@ -48,6 +49,7 @@ struct Regions {
     /// Includes the syncs of a promoted replica.
     syncs: Mutex<Syncs>,
     followers: Mutex<Vec<FollowerProcess>>,
+    collectors: Mutex<Vec<Arc<Process>>>,
 }
 
 /// Runs the replication of `seed`, and panics if a check fails.
@@ -56,8 +58,8 @@ pub fn run_replication(seed: u64) -> Report {
     let endings = [CatchUp, Promotion, SourceRecreation, SourceRollback, TargetRecreation];
     World::run_main(seed, false, async |source| {
         let (target, ending) = (source.create_sibling(), endings[seed as usize % endings.len()]);
-        let (syncs, followers) = (Mutex::default(), Mutex::default());
-        let regions = Arc::new(Regions { source, target, syncs, followers });
+        let (syncs, followers, collectors) = Default::default();
+        let regions = Arc::new(Regions { source, target, syncs, followers, collectors });
         let outcome = Box::pin(regions.run_steps(ending)).await;
         outcome.unwrap_or_else(|error| panic!("a process without faults has failed: {error}"));
         regions.source.count_event(&format!("{ending:?}"));
@@ -133,11 +135,14 @@ impl Regions {
                 while writer.files == first_files {
                     writer.commit_change(&self.syncs).await?;
                 }
-                self.catch_up(writer.get_version()).await;
-                let (version, files) = (writer.get_version(), writer.files.clone());
+                // An open writer can still publish hints, as a later sync.
                 writer.close().await;
+                let (version, files) = (writer.get_version(), writer.files.clone());
+                self.catch_up(version).await;
                 let source_files = if matches!(ending, Ending::SourceRollback) {
                     self.followers.lock().iter().for_each(FollowerProcess::kill);
+                    // What they would store later shows the rollback to the next writer.
+                    self.collectors.lock().iter().for_each(|process| process.kill_tasks());
                     sleep(OBSERVATION_DURATION).await;
                     self.source.bucket.lock().objects = first_objects;
                     first_files

@@ -106,6 +106,7 @@ impl Regions {
 pub(super) fn start_collectors(regions: &Regions) {
     for world in [&regions.source, &regions.target] {
         let Node { connection, volume } = world.start_node(1.0);
+        regions.collectors.lock().push(connection.process.clone());
         connection.history.lock().requests_until_pause =
             Some(world.get_random().generate_number(0..30));
         connection

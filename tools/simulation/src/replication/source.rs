@@ -91,7 +91,7 @@ impl SourceWriter {
         Self::open(&self.world, self.files).await
     }
 
-    pub async fn close(self) {
+    pub async fn close(&self) {
         self.directory.get_writer().close().await;
     }
 

@@ -1,0 +1,64 @@
+# Replication: versions, staleness and promotion
+
+## Problem
+
+A second region needed a loop of `pailfs copy`. It trailed by 2.7 s at the median and 4.4 s at worst, and each round scanned both indexes.
+Its readers had [other versions](copy-versions.md), and a staleness without the lag.
+
+Only the chosen design of each part was built. The others failed on a case, and not on a measurement.
+
+## Versions
+
+| Option | Why not |
+|---|---|
+| The replica's manifest takes the source's version | Its own takeovers and flushes use versions too, and overtake an idle source |
+| Its own series, as for a copy | `Cursor.version` would mean nothing on the source, and a checkpoint's change summary has the source's versions |
+| **The manifest names the source's sync, and only clients see that number** | Chosen. Leases and collection keep the replica's own versions |
+
+The manifest also has the writer of that sync. Readers assume that one writer never undoes its commits, and a follower relays every restore
+under its own id. A file id changes when the source's does, for the same reason.
+
+A running reader accepts only higher versions, so a promotion needs a series *above* the source's. A random one from all that remain would be
+exhausted after about nine promotions, so it is drawn from the next eighth.
+
+## Staleness
+
+| Option | Why not |
+|---|---|
+| A timestamp in the manifest | An idle source would need a new version each second |
+| Wall clocks, or the store's | Nothing else trusts them for freshness, and [a store's clock can step](store-clock-step.md) |
+| A changed record was created after the reader's previous poll | Wrong for a PUT that lands late. The model finds that in six steps |
+| **A record names when its predecessor was acknowledged** | Chosen. It costs a PUT each second, a GET for each poll, and two records before a new daemon's first answer |
+
+A wrong guess: that a stopped follower could be reported to clients as an unreachable store. In an outage a reader does not advance, so it would have
+stayed behind the last copied version. The socket now reports the two separately.
+
+## Work in proportion to the change
+
+The follower compares two successive snapshots of the source. The layers that both share were not enough for that: a merge rewrites
+large layers without changing a chunk. It now takes only the layers that syncs have appended, if no flush can have hidden one. A restart has
+no earlier snapshot, and compares both indexes.
+
+## A restart must not undo a promotion
+
+A supervisor restarts the follower with its old options, which can include `--replace`. A promoted volume therefore needs
+`--undo-promotion` with the version of that promotion, which a later promotion does not match.
+
+## Measurements
+
+`scripts/benchmark replication --scale 0.03 --time-scale 0.5`: the index of 66 GB, 50 to 150 ms, 45 commits of 1 MB, one run at a load average of 46.
+The index of 2 TB was not measured, and neither was a dashboard's p99.
+
+| | Measured | Target |
+|---|---|---|
+| Lag: p50; max | 0.41; 0.63 s | 0.5; 2 s |
+| From `promote` to the first commit, three runs | 1.54 to 1.77 s, of which 0.8 s in `promote` | 3 s |
+| The follower's requests; uploaded and downloaded bytes over the changed ones | 14.7 a second; 1.03 and 1.16 | |
+| From a restart to the next copied commit | 3.1 s | |
+| Opening a reader of the replica with a new daemon | 2.4 to 2.6 s | |
+| A commit's p50, without and with a follower | 216 and 233 ms | 3% |
+
+The last row has 15 and 45 samples, whose store latency alone varies by 100 ms, so it does not show whether the target is met. The follower sends
+the source's writer nothing; it only polls the manifest ten times a second, and holds a lease.
+
+**Tests.** `tests/e2e/test_replication.py`, `tests/e2e/test_promotion.py`, `tests/faults/test_region_loss.py`, the models `replication` and `lag`, and the simulation's `run_replication`.

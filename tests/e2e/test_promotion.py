@@ -1,0 +1,124 @@
+"""`pailfs promote`, and the way back to the first region."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+from e2e.commands import run_expecting_error
+from e2e.replication import assert_refusal, insert_row
+from e2e.support import count_rows, wait_for_requests
+
+
+def fail_over(regions, writer):
+    """Promotes `west`, which lacks the last commit. Returns the kept and the lost version."""
+    follower = regions.start_follower()
+    follower.wait_for_version(insert_row(writer))
+    with regions.stores["east"].add_rule("error", client="follower"):
+        follower.wait_for_state("unreachable")
+        lost_version = insert_row(writer)
+        kept_version = regions.promote_replica()["kept_version"]
+    assert "has been promoted" in follower.wait_for_failure()
+    return kept_version, lost_version
+
+
+def test_promotion_keeps_one_version_and_refuses_the_later_ones(regions, writer, url):
+    first_follower = regions.start_follower()
+    first_follower.wait_for_version(writer.version)
+    reader = regions.open_reader()
+    first_follower.stop()
+    kept_version, lost_version = fail_over(regions, writer)
+    successor = regions.open_writer(if_active="error")
+    # A repeat fences no one.
+    message = regions.run_command("promote")
+    assert f"it keeps version {kept_version} of {url}, and lacks every later commit" in message
+    assert "is not fenced" in message
+    for _ in range(5):
+        new_version = insert_row(successor)
+    for west_reader in (reader, regions.open_reader()):
+        assert count_rows(west_reader, min_version=new_version) == 7
+        assert count_rows(west_reader, min_version=kept_version) == 7
+        assert_refusal(west_reader, lost_version)
+        # The source's writer has not been fenced.
+        assert_refusal(west_reader, insert_row(writer))
+    assert_refusal(regions.open_reader("east"), new_version)
+    assert regions.get_status()["replica_of"] is None
+
+
+def test_commit_of_a_follower_that_lands_after_the_promotion_changes_nothing(regions, writer):
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    filters = {"client": "follower", "method": "PUT", "key_contains": "manifest"}
+    with regions.stores["west"].add_rule("pause", **filters) as rule:
+        lost_version = insert_row(writer)
+        rule.wait_until_triggered()
+        assert regions.promote_replica()["kept_version"] < lost_version
+    assert "has been promoted" in follower.wait_for_failure()
+    assert count_rows(regions.open_writer()) == 1
+
+
+def test_restarted_follower_does_not_undo_a_promotion(regions, writer):
+    fail_over(regions, writer)
+    with regions.open_writer() as successor:
+        successor.execute("INSERT INTO items VALUES (-1), (-2), (-3)")
+    reader = regions.open_reader()
+    for options in ([], ["--replace", "--fence-writer"], ["--replace", "--undo-promotion=1"]):
+        message = regions.start_follower(*options).wait_for_failure()
+        assert "the target was promoted" in message
+    assert count_rows(reader, max_staleness=0) == 5
+    reader.close()
+
+    options = re.search(r"--replace --undo-promotion \d+", message)[0].split()
+    regions.start_follower(*options).wait_for_version(writer.version)
+    regions.promote_replica()
+    assert "the target was promoted" in regions.start_follower(*options).wait_for_failure()
+    assert count_rows(regions.open_writer()) == 3
+
+
+def test_way_back_to_the_first_region(regions, writer):
+    east_reader = regions.open_reader("east")
+    kept_version, lost_version = fail_over(regions, writer)
+    west_reader, west_writer = regions.open_reader(), regions.open_writer()
+    west_writer.execute("INSERT INTO items VALUES (-1), (-2), (-3)")
+    reverse = {"source": "west", "target": "east"}
+    message = regions.start_follower("--fence-writer", **reverse).wait_for_failure()
+    assert f"promoted with version {kept_version} of the target, and lacks its commits" in message
+    assert count_rows(east_reader, min_version=lost_version) == 3
+
+    regions.run_command("snapshot create", "lost", name="east")
+    follower = regions.start_follower("--replace", "--fence-writer", **reverse)
+    west_version = west_writer.version
+    follower.wait_for_version(west_version)
+    assert count_rows(east_reader, min_version=west_version) == 5
+    assert_refusal(east_reader, lost_version)
+    assert count_rows(regions.open_reader("east", snapshot="lost")) == 3
+
+    # A planned switch loses nothing, and the second region follows again without --replace.
+    west_writer.close()
+    last_version = follower.wait_for_version(regions.get_status()["version"])["version"]
+    assert regions.promote_replica("east")["kept_version"] == last_version
+    assert "has been promoted" in follower.wait_for_failure()
+    assert "was promoted" in regions.start_follower("--replace", **reverse).wait_for_failure()
+    east_version = insert_row(regions.open_writer("east"))
+    regions.start_follower().wait_for_version(east_version)
+    for reader in (east_reader, west_reader):
+        for version in (east_version, west_version, kept_version):
+            assert count_rows(reader, min_version=version) == 6
+        assert_refusal(reader, lost_version)
+
+
+def test_standby_opens_after_the_promotion(regions, writer):
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    follower.stop()
+    with ThreadPoolExecutor() as executor:
+        standby = executor.submit(regions.open_writer, if_active="wait")
+        wait_for_requests(regions.stores["west"], 4, client="reader", key_contains="heartbeat")
+        assert not standby.done()
+        regions.promote_replica()
+        assert count_rows(standby.result()) == 1
+
+
+def test_promotion_refuses_other_volumes(regions, writer):
+    assert "does not exist" in regions.run_command("promote", run=run_expecting_error)
+    assert not regions.stores["west"].list_objects()
+    assert "is no replica" in regions.run_command("promote", name="east", run=run_expecting_error)
+    insert_row(writer)
