@@ -90,6 +90,10 @@ def test_way_back_to_the_first_region(regions, writer):
     assert count_rows(east_reader, min_version=west_version) == 5
     assert_refusal(east_reader, lost_version)
     assert count_rows(regions.open_reader("east", snapshot="lost")) == 3
+    # The follower's takeover has skipped this number of the source, and had the lost files.
+    skipped_version = f"--at-version={west_version + 1000}"
+    message = regions.run_command("verify", skipped_version, name="east", run=run_expecting_error)
+    assert "has not copied that version" in message
 
     # A planned switch loses nothing, and the second region follows again without --replace.
     west_writer.close()

@@ -124,6 +124,13 @@ impl Manifest {
         (author.map_or(self.writer_id, |writer| writer.writer_id), is_exact)
     }
 
+    /// Whether `version` can be one that the first follower has skipped at its takeover. Those numbers
+    /// include the source's, which must not select the files that the volume had before.
+    pub(crate) fn may_have_skipped(&self, version: Version) -> bool {
+        version > self.sync_version
+            && self.get_replica_state().is_some_and(|state| state.commit.is_none())
+    }
+
     /// Fails if the volume is a replica, which only its follower may write.
     pub fn refuse_replica(&self) -> Result<()> {
         self.get_replica_state().map_or(Ok(()), |state| {

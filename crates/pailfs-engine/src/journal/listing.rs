@@ -130,7 +130,8 @@ impl JournalListing {
         let Some(name) = name else { return Ok(None) };
         let found = self.search_segment(volume, name, |m| m.sync_version <= version).await?;
         // An earlier one shows that `version` was skipped, or that its segment is missing.
-        Ok(found.filter(|manifest| manifest.version >= version))
+        Ok(found
+            .filter(|manifest| manifest.version >= version && !manifest.may_have_skipped(version)))
     }
 
     /// Returns the last manifest in which a replica has had `version` of its source. Keys do not show those

@@ -102,7 +102,9 @@ impl Reader {
         let stored_versions = volume.list_stored_versions().await?.versions;
         for stored in stored_versions.iter().rev().filter(|s| s.get_version() >= version) {
             let Some(reader) = stored.open_reader(volume).await? else { continue };
-            if reader.get_head().snapshot.get_manifest().sync_version <= version {
+            let snapshot = reader.get_head().snapshot;
+            let manifest = snapshot.get_manifest();
+            if manifest.sync_version <= version && !manifest.may_have_skipped(version) {
                 return Ok(Some(reader));
             }
             reader.close().await;
