@@ -39,6 +39,9 @@ The follower compares two successive snapshots of the source. The layers that bo
 large layers without changing a chunk. It now takes only the layers that syncs have appended, if no flush can have hidden one. A restart has
 no earlier snapshot, and compares both indexes.
 
+A wrong guess: that skipping versions at the follower's takeover affects nothing. `--at-version` took a skipped number, which can be the source's,
+for a version of the files from before. It now refuses those.
+
 ## A restart must not undo a promotion
 
 A supervisor restarts the follower with its old options, which can include `--replace`. A promoted volume therefore needs

@@ -58,7 +58,7 @@ def test_promises_hold_through_the_loss_of_the_source_and_a_promotion(cluster, t
             reader.wait_for_record("query", lambda item: item["started_at"] > unreachable_at)
         copied_version = west.get_volume_status()["version"]
         promotion = json.loads(west.run_command("promote", west.url, "--json"))
-    assert promotion["kept_version"] == copied_version
+    assert promotion["kept_version"] >= copied_version
     west_writer = west.start_process("west-writer", "write", None, INGEST)
     kept_number = west_writer.wait_for_record("open")["commit_number"]
     for reader in readers:
