@@ -56,7 +56,7 @@ pub struct DaemonArguments {
     /// Do not wait for space in a full store; for the temporary volume of `pailfs export`
     #[arg(long, hide = true)]
     fail_when_full: bool,
-    /// How long a snapshot stays readable after it is superseded or the store is unreachable
+    /// How long a snapshot's objects stay in the bucket after it is superseded or its reader is cut off
     #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = parse_daemon_duration)]
     lease_duration: Duration,
     /// How often a writer compacts and collects garbage
