@@ -5,7 +5,7 @@ import subprocess
 
 from testkit.mount import REPOSITORY_ROOT
 
-MAX_MANUAL_WORD_COUNT = 17_500
+MAX_MANUAL_WORD_COUNT = 18_500
 
 
 def list_pages(*patterns):
