@@ -105,7 +105,7 @@ def test_malformed_proxy_is_not_bypassed(proxy, url, monkeypatch, name, value):
     assert f"{name.upper()} is not a URL" in message
     assert "hidden" not in message
     assert not proxy.requests
-    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    monkeypatch.setenv("no_proxy", proxy.host)
     assert "the volume does not exist" in run_pailfs("verify", url).stderr
 
 

@@ -18,8 +18,8 @@ from e2e.commands import export_files, import_generated_file, run_expecting_erro
 PROXY_AUTHORIZATION = b"basic " + base64.b64encode(b"user:password").lower()
 
 
-def relay_bytes(client, port, first_bytes=b""):
-    with socket.create_connection(("127.0.0.1", port)) as server, suppress(OSError):
+def relay_bytes(client, address, first_bytes=b""):
+    with socket.create_connection(address) as server, suppress(OSError):
         server.sendall(first_bytes)
         while True:
             for source in select.select([client, server], [], [])[0]:
@@ -30,7 +30,7 @@ def relay_bytes(client, port, first_bytes=b""):
 
 @pytest.fixture
 def start_server(cleanup):
-    """Runs `handle_connection` for each connection to the returned loopback port."""
+    """Runs `handle_connection` for each connection to the returned (host, port)."""
 
     def start(handle_connection):
         server = socketserver.ThreadingTCPServer(
@@ -42,7 +42,7 @@ def start_server(cleanup):
         cleanup.enter_context(server)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         cleanup.callback(server.shutdown)
-        return server.server_address[1]
+        return server.server_address
 
     return start
 
@@ -56,14 +56,15 @@ def create_certificate(path):
 
 
 @pytest.fixture
-def store_port(store, monkeypatch):
+def store_address(store, monkeypatch):
     for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
         monkeypatch.delenv(name)
-    return urlsplit(store.get_endpoint()).port
+    endpoint = urlsplit(store.get_endpoint())
+    return endpoint.hostname, endpoint.port
 
 
 @pytest.fixture
-def tls_port(store_port, start_server, monkeypatch, tmp_path):
+def tls_address(store_address, start_server, monkeypatch, tmp_path):
     """Makes a TLS server in front of the store the endpoint, and trusts its certificate."""
     certificate = create_certificate(tmp_path / "store.pem")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -71,12 +72,12 @@ def tls_port(store_port, start_server, monkeypatch, tmp_path):
 
     def handle_connection(client):
         with suppress(OSError), context.wrap_socket(client, server_side=True) as decrypted:
-            relay_bytes(decrypted, store_port)
+            relay_bytes(decrypted, store_address)
 
-    port = start_server(handle_connection)
-    monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://127.0.0.1:{port}")
+    host, port = start_server(handle_connection)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://{host}:{port}")
     monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
-    return port
+    return host, port
 
 
 def check_round_trip(url, directory):
@@ -84,13 +85,13 @@ def check_round_trip(url, directory):
     assert export_files(url, directory / "export") == {"x.duckdb": content}
 
 
-def test_https_endpoint_needs_a_trusted_certificate(tls_port, url, monkeypatch, tmp_path):
+def test_https_endpoint_needs_a_trusted_certificate(tls_address, url, monkeypatch, tmp_path):
     check_round_trip(url, tmp_path)
     monkeypatch.setenv("SSL_CERT_FILE", str(create_certificate(tmp_path / "other.pem")))
     assert "certificate" in run_expecting_error("status", url)
 
 
-def test_ca_bundle_replaces_the_systems_certificates(tls_port, url, monkeypatch, tmp_path):
+def test_ca_bundle_replaces_the_systems_certificates(tls_address, url, monkeypatch, tmp_path):
     other_certificate = str(create_certificate(tmp_path / "other.pem"))
     monkeypatch.setenv("AWS_CA_BUNDLE", other_certificate)
     assert "certificate" in run_expecting_error("status", url)
@@ -103,7 +104,7 @@ def test_ca_bundle_replaces_the_systems_certificates(tls_port, url, monkeypatch,
 
 @pytest.mark.parametrize("scheme", ["http", "https"])
 def test_requests_pass_through_the_proxy(request, start_server, url, monkeypatch, tmp_path, scheme):
-    port = request.getfixturevalue("tls_port" if scheme == "https" else "store_port")
+    host, port = request.getfixturevalue("tls_address" if scheme == "https" else "store_address")
     request_heads = []
 
     def handle_connection(client):
@@ -112,12 +113,12 @@ def test_requests_pass_through_the_proxy(request, start_server, url, monkeypatch
         if head.startswith(b"CONNECT"):
             client.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
             head = b""
-        relay_bytes(client, port, head)
+        relay_bytes(client, (host, port), head)
 
-    proxy_url = f"http://user:password@127.0.0.1:{start_server(handle_connection)}"
+    proxy_url = f"http://user:password@127.0.0.1:{start_server(handle_connection)[1]}"
     monkeypatch.setenv(f"{scheme.upper()}_PROXY", proxy_url)
     check_round_trip(url, tmp_path)
-    target = f"connect 127.0.0.1:{port} " if scheme == "https" else f" http://127.0.0.1:{port}/"
+    target = f"connect {host}:{port} " if scheme == "https" else f" http://{host}:{port}/"
     assert any(request_heads)
     for head in filter(None, request_heads):
         assert target.encode() in head and PROXY_AUTHORIZATION in head

@@ -87,7 +87,7 @@ def configure_process(aws: AwsHome) -> None:
     script_path = aws.write_file(
         "process.py",
         f"""import http.client
-connection = http.client.HTTPConnection("127.0.0.1", {aws.provider.server_port})
+connection = http.client.HTTPConnection(*{aws.provider.server_address!r})
 connection.request("GET", "/process", headers={{"authorization": "{IDENTITY_TOKEN}"}})
 print(connection.getresponse().read().decode())""",
     )

@@ -10,10 +10,11 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from socketserver import TCPServer
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
 
-from testkit.store_processes import ACCESS_KEY, SECRET_KEY
+from testkit.store_processes import ACCESS_KEY, SECRET_KEY, generate_loopback_host
 
 # The token that a client must present to obtain credentials.
 IDENTITY_TOKEN = "identity-token-7f3a"
@@ -39,11 +40,16 @@ class MockServer(ThreadingHTTPServer):
     request_queue_size = 1024
 
     def __init__(self, handle: Callable[[Request], Reply]) -> None:
-        super().__init__(("127.0.0.1", 0), _MockHandler)
+        self.host = generate_loopback_host()
+        super().__init__((self.host, 0), _MockHandler)
         self.handle = handle
         self.requests: list[Request] = []
-        self.endpoint = f"http://127.0.0.1:{self.server_port}"
+        self.endpoint = f"http://{self.host}:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+
+    def server_bind(self) -> None:
+        """Omits the reverse DNS query of `HTTPServer.server_bind`."""
+        TCPServer.server_bind(self)
 
     def __exit__(self, *exception_info: Any) -> None:
         self.shutdown()

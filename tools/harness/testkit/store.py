@@ -19,6 +19,7 @@ from testkit.store_processes import (
     ACCESS_KEY,
     REGION,
     SECRET_KEY,
+    generate_loopback_host,
     start_emulator,
     start_minio,
     stop_process,
@@ -61,6 +62,8 @@ class Store(StoreControl):
         if self.kind not in ("emulator", "minio"):
             raise ValueError(f"store kind must be 'emulator' or 'minio', got {self.kind!r}")
         self._arguments = [
+            # A process that outlives its store must not reach a later one that reuses the port.
+            f"--listen={generate_loopback_host()}:0",
             f"--latency-ms={latency_ms[0]}-{latency_ms[1]}",
             f"--bandwidth={bandwidth}",
         ]
