@@ -98,11 +98,15 @@ def test_attach_that_precedes_its_mount_finds_no_later_wal(
     writer.run_query(CREATE_ITEMS)
     subprocess.run(["sync", mount.latest], check=True)
     options = {"accepts_duckdb_faults": False, "is_pid_isolated": is_pid_isolated}
-    link = start_mount("reader", **options).mountpoint / "refresh"
+    reader_mount = start_mount("reader", **options)
+    link = reader_mount.mountpoint / "refresh"
     prefetch_header(link / DATABASE_NAME)
+    # Outside the PID namespace, a health check has the same thread id as the client.
+    reader_mount.get_status()
     with (link / DATABASE_NAME).open("rb"):
         os.path.realpath(link / WAL_NAME)
         writer.run_query("INSERT INTO items VALUES (2)")
+        reader_mount.get_status()
         with pytest.raises(OSError, match=f"Input/output error|{REFUSED}"):
             (link / WAL_NAME).open("rb")
     reader = start_client().open_database(link, read_only=True)

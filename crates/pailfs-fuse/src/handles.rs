@@ -91,7 +91,10 @@ impl Mount {
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
             self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
         }
-        self.release_guard.record_open(number, access_mode, thread_id);
+        // Outside the PID namespace, a health check has the thread id of every DuckDB.
+        if !matches!(handle, Handle::Control(..)) {
+            self.release_guard.record_open(number, access_mode, thread_id);
+        }
         if let Some(request) = &writer_request {
             self.header_guard.record_open(number, &request.file_name, thread_id);
         } else if let Some(name) = self.find_guarded_snapshot_name(&handle, thread_id) {
