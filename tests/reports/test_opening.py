@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -122,7 +123,10 @@ def test_readers_and_writer_do_not_exclude_each_other(
     mounts = [start_mount("reader-0", cache_directory=cache_directory)]
     mounts.append(mounts[0] if is_one_host else start_mount("reader-1"))
     readers = [start_client().open_database(mount.latest, read_only=True) for mount in mounts]
-    snapshot_path = mounts[0].latest.resolve() / DATABASE_NAME
+    # `latest` can have advanced, since the creator's mount still publishes versions.
+    [(held_path,)] = readers[0].run_query("SELECT path FROM duckdb_databases() WHERE readonly")
+    snapshot_path = Path(held_path)
+    assert snapshot_path == snapshot_path.resolve()
     writer = writer or open_writer()
 
     blocks = "SELECT block_id FROM pragma_storage_info('period_1') WHERE column_name = 'payload'"
