@@ -1,15 +1,17 @@
-"""Finds and kills the daemons that the Python package has started, through `pailfs status`."""
+"""Finds and kills the daemons that the running test has started, without a request to any other."""
 
 import json
 import os
 import signal
 import uuid
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
-from e2e.commands import run_successfully
-from e2e.support import wait_until
-from zinfandel.process import is_running
+from e2e.support import find_mount_processes, wait_until
+from testkit.mount import run_pailfs
+from zinfandel.process import is_running, list_daemon_sockets
 
 
 @pytest.fixture(name="url")
@@ -18,10 +20,35 @@ def create_unique_url(store):
     return store.get_url(f"volume-{uuid.uuid4().hex}")
 
 
+def list_daemons(url, role):
+    """Returns the status of each daemon of `url` with `role`, by its socket."""
+    # `isolate_environment` puts the default cache directory into the test's `tmp_path`.
+    test_directory = Path(os.environ["XDG_CACHE_HOME"]).parent
+    sockets = set()
+    for pid in find_mount_processes(test_directory):
+        with suppress(OSError):
+            sockets.update(list_daemon_sockets(pid))
+    # The command fails for a daemon that has exited since the listing.
+    results = {socket: run_pailfs("status", socket, "--json") for socket in sockets}
+    statuses = {
+        name: json.loads(result.stdout) for name, result in results.items() if not result.returncode
+    }
+    return {
+        name: status
+        for name, status in statuses.items()
+        if (status["url"], status["role"]) == (url, role)
+    }
+
+
+def find_daemon(url, role):
+    """Returns the socket and the status of the only daemon of `url` with `role`."""
+    [entry] = list_daemons(url, role).items()
+    return entry
+
+
 def kill_daemons(url, role):
     """Sends SIGKILL to each daemon of `url` with `role`, and waits until they have exited."""
-    statuses = json.loads(run_successfully("status", "--json")).values()
-    pids = [item["pid"] for item in statuses if (item.get("url"), item.get("role")) == (url, role)]
+    pids = [status["pid"] for status in list_daemons(url, role).values()]
     assert pids, f"{url} has no {role} daemon"
     for pid in pids:
         os.kill(pid, signal.SIGKILL)

@@ -1,6 +1,5 @@
 """Which processes share a daemon: those with the same store and rights, and no others."""
 
-import json
 import os
 import socket
 import subprocess
@@ -9,13 +8,12 @@ import sys
 import duckdb
 import pytest
 
-from e2e.commands import run_successfully
 from e2e.support import count_rows, wait_until
 from e2e.test_credentials import STATIC_KEYS, aws  # noqa: F401
 from extension.attachments import attach_volume, get_status, pause_daemon
 from testkit.aws_home import configure_assumed_role, configure_process, configure_web_identity
 from testkit.store import Store
-from zinfandel.process import is_running
+from zinfandel.process import is_running, list_daemon_sockets
 
 # MinIO accepts only the session tokens that it issued.
 pytestmark = pytest.mark.emulator_only
@@ -148,9 +146,7 @@ def test_another_hosts_file_has_its_own_daemon(read_in_process, url, tmp_path):
 def test_socket_of_another_user_is_bypassed(url, attach_reader, cleanup, tmp_path, state):
     create_volume(url, tmp_path, 1)
     with attach_volume(url, tmp_path / "reader") as reader:
-        statuses = json.loads(run_successfully("status", "--json"))
-        pid = get_daemon_pid(reader)
-        [name] = [name for name, status in statuses.items() if status.get("pid") == pid]
+        [name] = list_daemon_sockets(get_daemon_pid(reader))
     address = name.replace("@", "\0")
     os.seteuid(OTHER_UID)
     try:

@@ -9,20 +9,16 @@ from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
-from e2e.commands import run_expecting_error, run_successfully
-from e2e.daemons import create_unique_url  # noqa: F401
+from e2e.commands import get_status, run_expecting_error, run_successfully
+from e2e.daemons import create_unique_url, find_daemon, list_daemons  # noqa: F401
 from e2e.support import wait_until
-from testkit.mount import pause_process
+from testkit.mount import pause_process, run_pailfs
 
 
-def list_daemons(url):
+def list_all_daemons(url):
+    """Uses the listing of `pailfs status`, which also asks the daemons of other tests."""
     statuses = json.loads(run_successfully("status", "--json"))
     return {name: status for name, status in statuses.items() if status.get("url") == url}
-
-
-def find_daemon(url, role):
-    [entry] = [entry for entry in list_daemons(url).items() if entry[1]["role"] == role]
-    return entry
 
 
 def find_free_port():
@@ -44,7 +40,7 @@ def read_metric(port, name):
 def test_status_lists_each_daemon_by_its_socket(url, writer, open_reader):
     # An idle reader closes its files, and other tests' paused daemons delay the listing.
     readers = [open_reader(idle_timeout=600) for _ in range(2)]
-    daemons = list_daemons(url)
+    daemons = list_all_daemons(url)
     assert sorted(status["role"] for status in daemons.values()) == ["reader", "writer"]
     listing = run_successfully("status")
     for name, status in daemons.items():
@@ -58,7 +54,7 @@ def test_status_lists_each_daemon_by_its_socket(url, writer, open_reader):
     name, _ = find_daemon(url, "reader")
     for reader in readers:
         reader.close()
-    wait_until(lambda: name not in list_daemons(url))
+    wait_until(lambda: name not in list_all_daemons(url))
     assert "cannot connect" in run_expecting_error("status", name)
 
 
@@ -69,6 +65,26 @@ def test_status_of_a_paused_daemon_times_out(url, writer):
         assert "did not answer" in run_expecting_error("status", name)
     finally:
         os.kill(status["pid"], signal.SIGCONT)
+
+
+def test_listing_waits_for_paused_mounts_and_daemons_concurrently(
+    url, writer, start_mount, open_reader, cleanup, tmp_path
+):
+    """Sequential timeouts take 10 s for each mount and 5 s for each daemon, 80 s in total."""
+    mounts = [start_mount(f"mount-{index}") for index in range(6)]
+    for index in range(4):
+        open_reader(cache_directory=tmp_path / f"cache-{index}")
+    writer_socket, _ = find_daemon(url, "writer")
+    paused_daemons = list_daemons(url, "reader")
+    assert len(paused_daemons) == 4
+    pids = [status["pid"] for status in paused_daemons.values()]
+    for pid in pids + [mount.process.pid for mount in mounts]:
+        cleanup.callback(os.kill, pid, signal.SIGCONT)
+        pause_process(pid)
+    statuses = json.loads(run_pailfs("status", "--json", timeout=50).stdout)
+    for name in [*paused_daemons, *(str(mount.mountpoint) for mount in mounts)]:
+        assert "did not answer" in statuses[name]["error"]
+    assert statuses[writer_socket]["state"] == "ok"
 
 
 def test_metrics_and_health_follow_a_reader_and_a_fenced_writer(url, open_writer, open_reader):
@@ -86,6 +102,6 @@ def test_metrics_and_health_follow_a_reader_and_a_fenced_writer(url, open_writer
 
     name, _ = find_daemon(url, "writer")
     open_writer()
-    wait_until(lambda: list_daemons(url)[name]["state"] == "fenced")
+    wait_until(lambda: get_status(name)["state"] == "fenced")
     with pytest.raises(HTTPError, match="503"):
         read_endpoint(writer_port, "/health")

@@ -8,7 +8,7 @@ import pytest
 
 import pailfs
 from e2e.commands import run_expecting_error, run_successfully
-from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
+from e2e.daemons import create_unique_url, find_daemon, kill_daemons  # noqa: F401
 from e2e.support import count_rows, get_extension_status, wait_for_requests, wait_until
 from testkit.mount import run_pailfs
 from testkit.programs import get_last_format_2_binary
@@ -16,15 +16,6 @@ from testkit.programs import get_last_format_2_binary
 OPTIONS = {"dormancy_timeout": 1}
 # A dormant reader releases its lease once a sixth of this duration has passed.
 SHORT_LEASE = ["--lease-duration=12s"]
-
-
-def find_daemon(url, role):
-    """Returns the socket and the status. This takes 5 s for each paused mount of another test."""
-    statuses = json.loads(run_successfully("status", "--json")).items()
-    [entry] = [
-        (name, it) for name, it in statuses if (it.get("url"), it.get("role")) == (url, role)
-    ]
-    return entry
 
 
 def get_daemon_status(url, role):

@@ -161,16 +161,24 @@ def is_running(pid: int) -> bool:
     return f"\nTgid:\t{pid}\n" in status and Path(f"/proc/{pid}/exe").exists()
 
 
-def find_daemon_socket(pid: int) -> str:
-    """Return the argument for `pailfs status` that selects the daemon `pid`. Raises OSError."""
+def list_daemon_sockets(pid: int) -> list[str]:
+    """Return the `pailfs status` argument of each volume in the daemon `pid`. Raises OSError."""
     targets = set()
     for path in Path(f"/proc/{pid}/fd").iterdir():
         with suppress(FileNotFoundError):
             targets.add(str(path.readlink()))
+    names = []
     for line in Path(f"/proc/{pid}/net/unix").read_text(errors="replace").splitlines():
         *_, inode, name = line.split()
-        if name.startswith("@pailfs/") and f"socket:[{inode}]" in targets:
-            return name
+        if name.startswith("@pailfs/") and f"socket:[{inode}]" in targets and name not in names:
+            names.append(name)
+    return names
+
+
+def find_daemon_socket(pid: int) -> str:
+    """Return the argument for `pailfs status` that selects the daemon `pid`. Raises OSError."""
+    if names := list_daemon_sockets(pid):
+        return names[0]
     raise ProcessLookupError(f"{pid=} is not a running `pailfs serve`")
 
 

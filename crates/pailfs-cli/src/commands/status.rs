@@ -1,15 +1,17 @@
 //! `pailfs status`.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
+use futures::future::{join, join_all, try_join_all};
 use pailfs_client::{ErrorKind, request_status};
 use pailfs_engine::Options;
 use pailfs_fuse::{MountpointState, STATUS_FILE_NAME, inspect_mountpoint};
 use serde_json::json;
+use tokio::task::spawn_blocking;
 
 use crate::connection::{connect_backend, create_volume, parse_url};
 use crate::local_path::resolve_path;
@@ -49,29 +51,50 @@ pub async fn run_status(Arguments { target, json }: Arguments) -> Result<()> {
     print_text(text)
 }
 
-/// Includes the daemons of the extension and the Python package, named `@` and their socket.
-async fn print_all_mounts(as_json: bool) -> Result<()> {
-    let (mut text, mut entries, mut results) = (String::new(), BTreeMap::new(), Vec::new());
-    for mountpoint in list_own_mountpoints()? {
-        let name = mountpoint.to_string_lossy().into_owned();
-        results.push(("mountpoint", name, read_mount_status(&mountpoint).await));
-    }
-    // A paused daemon costs one timeout, however many volumes it has.
-    let mut daemon_failures = BTreeMap::new();
+/// The kind of a target, its name, and its status.
+type ListingEntry = (&'static str, String, Result<MountStatus>);
+
+/// Asks all mounts and daemons concurrently, so that the timeouts of paused ones overlap.
+async fn collect_all_statuses() -> Result<Vec<ListingEntry>> {
+    let mut sockets_by_daemon = BTreeMap::<_, Vec<_>>::new();
     for name in list_own_sockets()? {
         let daemon_id = name.rsplit(DAEMON_ID_SEPARATOR).next().unwrap_or_default().to_owned();
-        let failure = daemon_failures.get(&daemon_id).cloned();
-        let result = failure.map_or_else(|| request_status(&name, MOUNT_TIMEOUT), Err);
-        if let Err(error @ pailfs_client::Error { kind: ErrorKind::DaemonFailed, .. }) = &result {
-            daemon_failures.insert(daemon_id, error.clone());
-        }
-        match result {
-            // The daemon has exited since the listing.
-            Err(error) if error.kind == ErrorKind::Disconnected => {}
-            result => results.push(("socket", format!("@{name}"), parse_daemon_status(result))),
-        }
+        sockets_by_daemon.entry(daemon_id).or_default().push(name);
     }
-    for (label, name, result) in results {
+    let read_mount = async |mountpoint: PathBuf| {
+        let result = read_mount_status(&mountpoint).await;
+        ("mountpoint", mountpoint.to_string_lossy().into_owned(), result)
+    };
+    let read_daemon = |names| spawn_blocking(move || request_daemon_statuses(names));
+    let (mut entries, daemon_entries) = join(
+        join_all(list_own_mountpoints()?.into_iter().map(read_mount)),
+        try_join_all(sockets_by_daemon.into_values().map(read_daemon)),
+    )
+    .await;
+    entries.extend(daemon_entries?.into_iter().flatten());
+    Ok(entries)
+}
+
+/// Asks the sockets of one daemon. A paused daemon costs one timeout, however many volumes it has.
+fn request_daemon_statuses(socket_names: Vec<String>) -> Vec<ListingEntry> {
+    let (mut entries, mut failure) = (Vec::new(), None);
+    for name in socket_names {
+        let result = failure.clone().map_or_else(|| request_status(&name, MOUNT_TIMEOUT), Err);
+        match &result {
+            // The daemon has exited since the listing.
+            Err(error) if error.kind == ErrorKind::Disconnected => continue,
+            Err(error) if error.kind == ErrorKind::DaemonFailed => failure = Some(error.clone()),
+            _ => {}
+        }
+        entries.push(("socket", format!("@{name}"), parse_daemon_status(result)));
+    }
+    entries
+}
+
+/// Includes the daemons of the extension and the Python package, named `@` and their socket.
+async fn print_all_mounts(as_json: bool) -> Result<()> {
+    let (mut text, mut entries) = (String::new(), BTreeMap::new());
+    for (label, name, result) in collect_all_statuses().await? {
         write_row(&mut text, label, name.escape_debug())?;
         let entry = match result {
             Ok(status) => {
@@ -98,7 +121,8 @@ fn parse_daemon_status(reply: pailfs_client::Result<String>) -> Result<MountStat
 
 async fn read_mount_status(mountpoint: &Path) -> Result<MountStatus> {
     let not_a_mount = || format!("{mountpoint:?} is neither a pailfs mount nor an s3:// URL");
-    match inspect_mountpoint(mountpoint).with_context(not_a_mount)? {
+    let path = mountpoint.to_owned();
+    match spawn_blocking(move || inspect_mountpoint(&path)).await?.with_context(not_a_mount)? {
         MountpointState::Unmounted => bail!(not_a_mount()),
         MountpointState::Dead => {
             bail!("the process of the mount at {mountpoint:?} has died; mount it again")
