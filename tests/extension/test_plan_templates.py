@@ -174,6 +174,20 @@ def test_variables_outside_slots_are_in_the_key(pair):
         assert not pair.check_query("SELECT $n, name FROM tenants WHERE tenant = 5")
 
 
+@pytest.mark.parametrize(
+    ("definition", "expression"),
+    [("(SELECT $n)", "read_number()"), ("TABLE SELECT (SELECT $n)", "(FROM read_number())")],
+)
+def test_parameter_in_a_subquery_of_a_macro_has_the_current_value(pair, definition, expression):
+    pair.execute_on_both("SET VARIABLE n = 1")
+    pair.execute_on_both(f"CREATE TEMPORARY MACRO read_number() AS {definition}")
+    for number in [1, 2]:
+        pair.execute_on_both(f"SET VARIABLE n = {number}")
+        pair.check_query(f"SELECT {expression} FROM tenants WHERE tenant = 5")
+    pair.execute_on_both("RESET VARIABLE n")
+    pair.check_query(f"SELECT {expression} FROM tenants WHERE tenant = $n", {"n": 1}, {"n": 2})
+
+
 def test_macro_can_replace_getvariable(pair):
     pair.commit_change("CREATE MACRO getvariable(name) AS 5")
     pair.execute_on_both("SET VARIABLE n = 1")
@@ -266,6 +280,9 @@ def test_settings_names_and_functions_of_the_connection_are_in_the_key(pair):
             [
                 "list_sort([tenant, parent])",
                 "string_agg(name ORDER BY parent)",
+                "string_agg(name ORDER BY founded) OVER (PARTITION BY parent)",
+                """string_agg(name) OVER (ORDER BY founded
+                    ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)""",
                 "(SELECT DISTINCT ON (parent) tenant FROM tenants ORDER BY founded LIMIT 1)",
                 """(WITH t AS MATERIALIZED (FROM tenants)
                     SELECT count(*) FROM t, t u WHERE t.parent > 9 - u.tenant)""",
@@ -307,6 +324,22 @@ def test_filter_that_the_optimizer_evaluates_is_not_hidden(pair):
     )
     pair.check_query("SELECT b FROM constants WHERE a = 1 AND a < $1 AND b < 2", [2], [1])
     pair.check_query("SELECT name FROM tenants WHERE tenant = 2 - 1 AND tenant < $1", [2], [1])
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "tenant = $1 AND tenant IN (3, 7)",
+        "tenant IN ($1, 9) AND tenant IN (3, 7)",
+        "tenant = $1 AND tenant IN (3, 7, NULL)",
+    ],
+)
+def test_index_scan_of_a_table_with_zones_applies_every_list_of_keys(attach, condition):
+    writer = attach("writer", clause="(WRITER, ROW_GROUP_SIZE 2048)").execute("""
+        CREATE TABLE orders AS SELECT range AS id, range % 1500 AS tenant FROM range(20000);
+        CREATE INDEX by_tenant ON orders (tenant); CHECKPOINT""")
+    query = f"SELECT count(id) FROM orders WHERE {condition}"
+    Pair(writer, attach("reader")).create_template(query, [3], [4])
 
 
 def test_filters_are_derived_only_through_inner_equalities(pair):

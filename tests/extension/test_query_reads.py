@@ -44,7 +44,6 @@ def test_reads_of_a_cold_and_of_a_cached_query(store, attach, is_writer):
 
 def test_reads_from_the_daemons_cache_are_no_misses(attach):
     assert fetch_row(attach("reader"), SCAN_QUERY) == (ROW_COUNT,)
-    # The daemon also has the first reader's result.
     connection = attach("reader")
     assert fetch_row(connection, SCAN_QUERY) == (ROW_COUNT,)
     reads = get_reads(connection)

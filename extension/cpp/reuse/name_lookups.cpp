@@ -79,12 +79,14 @@ void ObserveReplacementScans(ClientContext &context, const std::shared_ptr<NameL
 	scans.front()->data->Cast<ReplacementObserver>().lookups = lookups;
 }
 
-// In a view or a generated column, `$name` reads a variable without a lookup. A JSON path starts with `$.` or `$[`.
+// In a view, a generated column or a macro's subquery, `$name` reads a variable without a lookup. A JSON path starts
+// with `$.` or `$[`.
 bool MayContainParameter(CatalogEntry &entry) {
 	string sql;
 	if (entry.type == CatalogType::VIEW_ENTRY) {
 		sql = entry.Cast<ViewCatalogEntry>().GetQuery().ToString();
-	} else if (entry.type == CatalogType::TABLE_ENTRY && entry.Cast<TableCatalogEntry>().HasGeneratedColumns()) {
+	} else if (entry.type == CatalogType::MACRO_ENTRY || entry.type == CatalogType::TABLE_MACRO_ENTRY ||
+	           (entry.type == CatalogType::TABLE_ENTRY && entry.Cast<TableCatalogEntry>().HasGeneratedColumns())) {
 		sql = entry.ToSQL();
 	}
 	for (auto position = sql.find('$'); position != string::npos; position = sql.find('$', position + 1)) {

@@ -65,8 +65,13 @@ struct ConnectionCheck {
 			auto &call = expression.Cast<BoundAggregateExpression>();
 			return !call.GetOrderBys() && IsDetachedData(call.BindInfo().get());
 		}
-		case ExpressionClass::BOUND_WINDOW:
-			return IsDetachedData(expression.Cast<BoundWindowExpression>().BindInfo().get());
+		case ExpressionClass::BOUND_WINDOW: {
+			// An execution rewrites an ordered aggregate of a whole partition into a sorted aggregate, inside the plan.
+			auto &call = expression.Cast<BoundWindowExpression>();
+			auto may_be_sorted = !call.ArgOrders().empty() ||
+			                     (!call.OrderBy().empty() && call.WindowEnd() == WindowBoundary::UNBOUNDED_FOLLOWING);
+			return !(call.AggregateFunction() && may_be_sorted) && IsDetachedData(call.BindInfo().get());
+		}
 		default:
 			return true;
 		}

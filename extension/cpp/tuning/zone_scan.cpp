@@ -200,10 +200,10 @@ optional_ptr<const TableZones> FindUsableZones(TableFunctionInitInput &input) {
 } // namespace
 
 ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input,
-                   table_function_init_global_t initialize_without_zones) {
+                   table_function_init_global_t initialize_scan) {
 	auto zones = FindUsableZones(input);
 	if (!zones) {
-		stock_state = initialize_without_zones(context, input);
+		stock_state = initialize_scan(context, input);
 		return;
 	}
 	// With an order, DuckDB would load its column in every row group.
@@ -213,7 +213,7 @@ ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input,
 	copy.is_index_scan = false;
 	auto stock_input = input;
 	stock_input.bind_data = &copy;
-	stock_state = GetStockScan().init_global(context, stock_input);
+	stock_state = initialize_scan(context, stock_input);
 	if (copy.is_index_scan) {
 		// As DuckDB does, for EXPLAIN ANALYZE.
 		input.bind_data->CastNoConst<TableScanBindData>().is_index_scan = true;

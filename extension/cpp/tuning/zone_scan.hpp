@@ -21,9 +21,8 @@ struct RowGroupSelector : TableFunctionInfo {
 
 // The global state of DuckDB's table scan, with or without zones.
 struct ZoneScan {
-	// `initialize_without_zones` creates `stock_state` if the scan cannot use zones.
-	ZoneScan(ClientContext &context, TableFunctionInitInput &input,
-	         table_function_init_global_t initialize_without_zones);
+	// `initialize_scan` creates `stock_state`, and decides whether an index may be used.
+	ZoneScan(ClientContext &context, TableFunctionInitInput &input, table_function_init_global_t initialize_scan);
 
 	// If the scan uses zones, the copy of its bind data that `stock_state` refers to. It has no scan order.
 	unique_ptr<FunctionData> unordered_bind_data;
