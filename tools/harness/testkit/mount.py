@@ -17,6 +17,11 @@ START_TIMEOUT_SECONDS = 60.0
 EXIT_TIMEOUT_SECONDS = 30.0
 
 
+def _get_stack_environment(binary: Path | None) -> dict[str, str]:
+    """An earlier release's `binary` is not optimized, and can overflow a thread's default stack."""
+    return {"RUST_MIN_STACK": str(16 << 20)} if binary else {}
+
+
 def get_pailfs_binary() -> Path:
     """Returns `$PAILFS_BINARY`, or the release binary of this checkout."""
     return Path(os.environ.get("PAILFS_BINARY", REPOSITORY_ROOT / "target/release/pailfs"))
@@ -55,7 +60,7 @@ def run_pailfs(
     """Runs one `pailfs` command, with `environment` added to this process's variables."""
     return subprocess.run(
         [binary or get_pailfs_binary(), *arguments],
-        env={**os.environ, **(environment or {})},
+        env={**os.environ, **_get_stack_environment(binary), **(environment or {})},
         capture_output=True,
         text=True,
         timeout=timeout,
@@ -97,6 +102,7 @@ class Mount:
         self.latest = mountpoint / "latest"
         self.log_path = Path(f"{mountpoint}.log")
         self.cache_directory = cache_directory or Path(f"{mountpoint}.cache")
+        environment = {**_get_stack_environment(binary), **(environment or {})}
         binary = binary or get_pailfs_binary()
         command: list[str | Path] = [binary, "mount", url, mountpoint, "--foreground"]
         command += ["--cache-dir", self.cache_directory, *options]
@@ -104,7 +110,6 @@ class Mount:
             command.append("--writer")
         if is_pid_isolated:
             command = ["unshare", "--pid", "--kill-child", *command]
-        environment = dict(environment or {})
         if accepts_duckdb_faults is None:
             accepts_duckdb_faults = bool(os.environ.get(ACCEPT_FAULTS_VARIABLE))
         self.accepts_duckdb_faults = accepts_duckdb_faults
