@@ -265,6 +265,45 @@ def test_settings_names_and_functions_of_the_connection_are_in_the_key(pair):
     assert pair.reader.execute(query, [1]).fetchone()[2] == "replaced"
 
 
+def test_connections_do_not_share_the_plans_of_their_temporary_objects(pair):
+    connections = [pair.reader.cursor().execute("USE db") for _ in range(2)]
+    query = "SELECT get_number() FROM tenants WHERE tenant = 1"
+    for offset in [0, 2]:
+        for number, connection in enumerate(connections, offset):
+            connection.execute(f"CREATE OR REPLACE TEMPORARY MACRO get_number() AS {number}")
+        answers = [fetch_row(connection, query) for connection in connections * REPEAT_COUNT]
+        assert answers == [(offset,), (offset + 1,)] * REPEAT_COUNT
+    pair.create_template(TENANT_NAME, [1])
+    pair.execute_on_both("CREATE TEMPORARY TABLE tenants AS SELECT 1 AS tenant, 'local' AS name")
+    assert not pair.check_query(TENANT_NAME, [1])
+
+
+def test_attachment_with_the_name_of_a_schema_makes_it_ambiguous(pair):
+    pair.commit_change("CREATE SCHEMA sales; CREATE TABLE sales.orders AS SELECT 7 AS amount")
+    pair.create_template("FROM sales.orders")
+    pair.reader.execute("ATTACH ':memory:' AS sales")
+    with pytest.raises(duckdb.BinderException, match="Ambiguous"):
+        pair.reader.execute("FROM sales.orders")
+
+
+def test_macro_or_type_outside_the_search_path_prevents_reuse(pair):
+    pair.execute_on_both("""ATTACH ':memory:' AS other; CREATE MACRO other.get_one() AS 1;
+        CREATE TYPE other.number AS INTEGER""")
+    for expression in ["other.get_one()", "1::other.number"]:
+        assert not pair.check_query(f"SELECT {expression} FROM tenants WHERE tenant = 1")
+
+
+def test_lookup_does_not_start_a_transaction_in_another_database(pair):
+    pair.reader.execute("CREATE TABLE memory.local (a INTEGER)")
+    for row_count in range(1, REPEAT_COUNT):
+        with pair.reader.cursor() as connection:
+            # The first statement makes it a reader's connection.
+            connection.execute("FROM db.tenants LIMIT 1").fetchall()
+            connection.execute("BEGIN; SELECT 1").fetchall()
+            pair.reader.execute("INSERT INTO memory.local VALUES (1)")
+            assert fetch_row(connection, "SELECT count(*) FROM local") == (row_count,)
+
+
 @pytest.mark.parametrize(
     "expressions",
     [
