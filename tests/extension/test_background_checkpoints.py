@@ -109,6 +109,7 @@ def test_commit_is_applied_during_the_upload_of_a_checkpoint_and_saved_after_it(
         commit = pool.submit(writer.execute, insert)
         wait_until(lambda: count_wal_bytes(get_status(monitor)["daemon"]) > 1_000_000)
         assert fetch_row(attach("early_reader"), count_rows) == (ROW_COUNT,)
+        assert pool.submit(fetch_row, monitor, count_rows).result(60) == (ROW_COUNT,)
         assert not commit.done()
         if fault == "daemon_kill":
             kill_process(daemon_pid)

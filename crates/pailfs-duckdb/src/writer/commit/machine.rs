@@ -295,7 +295,8 @@ impl Machine {
     /// Whether the holder of [`Access::Rows`] commits in a shared group. That needs a snapshot
     /// before the group, which makes DuckDB copy each key that the commit deletes.
     pub fn should_share_group(&self, now: Instant) -> bool {
-        self.group_kind.is_some()
+        // A single commit would delay every new transaction until the checkpoint is uploaded.
+        self.count_pending_syncs() > 0
             || self.list_candidates().next().is_some()
             || self.waiting_start_count > 0
             || self.delay.expects_others(now)

@@ -216,8 +216,10 @@ impl Simulation {
 
     fn apply_work(&mut self, ticket: u64, work: Work, kind: GroupKind) -> Client {
         let commit = (work != Work::AutomaticCheckpoint).then_some(self.applied_count);
-        self.overlapping_commit_count +=
-            usize::from(matches!(self.sync_thread, SyncThread::SendingCheckpoint(_)));
+        if matches!(self.sync_thread, SyncThread::SendingCheckpoint(_)) {
+            assert_eq!(kind, GroupKind::SharedCommits, "new transactions wait for a checkpoint");
+            self.overlapping_commit_count += 1;
+        }
         if let Err(error) = self.write_changes(work) {
             self.outcomes.extend(commit.map(|commit| (commit, Outcome::NotSaved(error))));
             return Client::Applied(ticket, kind, None);
