@@ -42,7 +42,7 @@ A cold cache adds nothing for a small database, whose blocks arrive during the f
 A writer that stays open collects once a minute, but each job collected. A close now skips the round if all of these hold, which it reads during its flush:
 
 - The writer is younger than its first periodic round, 6 s by default.
-- The history's summary is less than a maintenance interval older than the writer's lease, on the store's clock. A later time counts as old.
+- The history's summary is [a writer's](bugs/gc-between-short-jobs-prevents-compaction.md), and less than a maintenance interval older than the writer's lease, on the store's clock. A later time counts as old.
 - The previous writer has closed, so it has left no orphan.
 - This writer has added at most 4 MiB of garbage.
 

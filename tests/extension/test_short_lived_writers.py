@@ -86,6 +86,16 @@ def test_close_collects_after_much_garbage(run_job):
     assert run_job("writer", REPLACE_ROWS)
 
 
+def test_close_runs_a_round_after_gc(store, url, run_job):
+    """`pailfs gc` stores the summary too, but does not compact."""
+    assert not run_job("second")
+    [key] = [key for key in store.list_objects() if key.endswith("/history-summary")]
+    summary = store.get_object(key)
+    run_successfully("gc", url)
+    assert store.get_object(key) != summary
+    assert run_job("writer")
+
+
 def test_close_collects_after_a_writer_that_has_not_closed(attach, run_job):
     kill_process(get_status(attach("killed", **OPTIONS).execute(INSERT))["daemon"]["pid"])
     assert run_job("writer")

@@ -390,10 +390,12 @@ impl Volume {
             keys.insert(object.key);
         }
         if !dry_run {
-            basis.attempt_write(self.store_history_summary(&protection.history)).await?;
+            basis.attempt_write(self.store_history_summary(&protection.history, false)).await?;
             self.store.delete(&Vec::from_iter(keys)).await?;
             // The deletes can have made room for it.
-            basis.attempt_write(self.store_history_summary(&thinning.unrecorded_plan)).await?;
+            basis
+                .attempt_write(self.store_history_summary(&thinning.unrecorded_plan, false))
+                .await?;
             basis.attempt_write(self.store_round_results(&protection)).await?;
         }
         Ok(report)
@@ -404,7 +406,7 @@ impl Volume {
     async fn thin_history(&self, basis: &RoundBasis) -> Result<(Protection, Thinning)> {
         let mut protection = self.read_protection(basis).await?;
         if !basis.is_dry_run && !protection.history.expiry_delay.is_zero() {
-            self.store_history_summary(&protection.history).await?;
+            self.store_history_summary(&protection.history, false).await?;
             sleep(protection.history.expiry_delay).await;
             protection = self.read_protection(basis).await?;
         }
@@ -416,7 +418,7 @@ impl Volume {
             protection.journal_start = protection.get_next_journal_start();
         } else if point_count > 0 || next_start.is_some() {
             let mut plan = protection.history;
-            let is_recorded = basis.attempt_write(self.store_history_summary(&plan)).await?;
+            let is_recorded = basis.attempt_write(self.store_history_summary(&plan, false)).await?;
             self.store.delete(&Vec::from_iter(take(&mut plan.obsolete_keys))).await?;
             protection = self.read_protection(basis).await?;
             if !is_recorded {

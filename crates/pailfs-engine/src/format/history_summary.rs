@@ -20,6 +20,9 @@ pub struct HistorySummary {
     /// The earlier versions of the commit journal have expired. It only rises.
     #[prost(uint64, tag = "5")]
     pub journal_start: u64,
+    /// Whether a writer's round has stored it. Other collectors do not compact.
+    #[prost(bool, tag = "6")]
+    pub is_from_writer: bool,
 }
 
 /// The clocks of the first collector that listed `key`, after that listing.

@@ -128,10 +128,14 @@ impl Volume {
     }
 
     /// Stores the summary of `plan`. It must precede the deletes of that plan.
-    pub(crate) async fn store_history_summary(&self, plan: &HistoryPlan) -> Result<()> {
+    pub(crate) async fn store_history_summary(
+        &self,
+        plan: &HistoryPlan,
+        is_from_writer: bool,
+    ) -> Result<()> {
         let Some(StoredSummary { record, object }) = &plan.summary else { return Ok(()) };
         let (volume_id, nonce) = (self.get_id().0, self.generate_random());
-        let mut record = HistorySummary { volume_id, nonce, ..record.clone() };
+        let mut record = HistorySummary { volume_id, nonce, is_from_writer, ..record.clone() };
         let mut condition = Condition::from_object(object.clone());
         while let PutOutcome::Superseded(other) =
             self.store.put_if(HISTORY_SUMMARY_KEY, record.encode(), condition).await?

@@ -90,7 +90,7 @@ impl Maintenance {
         let volume = &self.state.volume;
         let mut keys = Vec::from_iter(protection.list_obsolete_keys());
         keys.extend(retired.iter().map(|object_id| object_id.format_key(volume.get_id())));
-        volume.store_history_summary(&protection.history).await?;
+        volume.store_history_summary(&protection.history, true).await?;
         volume.store.delete(&keys).await?;
         if !retired.is_empty() {
             tracing::info!(object_count = retired.len(), "deleted retired objects");

@@ -7,7 +7,7 @@ use futures::future::{join, try_join3};
 
 use super::Maintenance;
 use crate::Result;
-use crate::format::{Envelope, Heartbeat, Usage};
+use crate::format::{Envelope, Heartbeat, HistorySummary, Usage};
 use crate::keys::{HEARTBEAT_KEY, HISTORY_SUMMARY_KEY};
 
 /// A writer that has added more garbage than a log object's size divided by this runs the round.
@@ -34,8 +34,8 @@ impl Maintenance {
         flushed.is_ok() && is_recent.unwrap_or(false) && count_garbage_bytes(usage) <= max_bytes
     }
 
-    /// Whether a round has run in the maintenance interval before this writer's open, and the previous
-    /// writer has closed, and so has left no orphan. Both times are the store's.
+    /// Whether a writer's round has run in the maintenance interval before this writer's open, and the
+    /// previous writer has closed, and so has left no orphan. Both times are the store's.
     async fn is_last_round_recent(&self) -> Result<bool> {
         let (state, store) = (&self.state, &self.state.volume.store);
         let Some(lease_key) = state.lease.get_valid_key() else { return Ok(false) };
@@ -51,6 +51,7 @@ impl Maintenance {
         let previous_writer = snapshot.get_manifest().previous_writers.last();
         let round_age = lease.modified_at.duration_since(summary.modified_at);
         Ok(heartbeat.is_closed
+            && HistorySummary::decode(HISTORY_SUMMARY_KEY, &summary.body)?.is_from_writer
             && previous_writer.is_some_and(|writer| writer.writer_id.0 == heartbeat.writer_id)
             && round_age.is_ok_and(|age| age < state.volume.options.maintenance_interval))
     }
