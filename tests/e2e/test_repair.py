@@ -107,7 +107,9 @@ def test_corrupt_log_object_is_replaced_from_the_snapshot(store, url, open_write
     replace_items(open_writer)
     earlier_keys = set(list_log_keys(store))
     run_successfully("restore", url, "good")
-    # The manifest can still hold the restore's small object inline, until the next writer moves it.
+    # The manifest can hold the restore's small object inline, until a writer's round moves it.
+    # A close skips its round if the summary shows a recent one.
+    store.delete_object("volume/history-summary")
     open_writer().close()
     key = max(set(list_log_keys(store)) - earlier_keys)
     invert_byte(store, key, 100)
