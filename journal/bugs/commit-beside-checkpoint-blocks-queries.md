@@ -8,5 +8,7 @@ transactions until it is saved. That had been one round trip. Its group was also
 
 **Fix.** A commit beside a checkpoint's sync always opens a shared group, so new transactions get the snapshot that precedes it.
 
-**Test.** `test_commit_is_applied_during_the_upload_of_a_checkpoint_and_saved_after_it` in `tests/extension/test_background_checkpoints.py`, and the
-simulation of the commit path.
+**The same change made an interrupt end the writer.** The commit counted as blocked by the store after 1 s, which a large upload exceeds on a healthy one.
+A checkpoint's sync now counts as a waiter of the group. The outcome is unknown, where `d80cbf3` rolled the commit back, and the writer continues.
+
+**Test.** `tests/extension/test_background_checkpoints.py`, and the simulation of the commit path.

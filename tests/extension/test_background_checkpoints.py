@@ -122,6 +122,32 @@ def test_commit_is_applied_during_the_upload_of_a_checkpoint_and_saved_after_it(
     run_successfully("verify", url)
 
 
+@pytest.mark.parametrize("next_statement", [None, COUNT_ZEROS], ids=["close", "query"])
+def test_interrupt_of_a_commit_beside_the_upload_of_a_checkpoint_does_not_end_the_writer(
+    store, url, attach, next_statement
+):
+    attach("creator", writer=True).execute(SCHEMA).close()
+    writer = attach("writer", writer=True)
+    monitor = writer.cursor().execute("USE memory")
+    change = """BEGIN; UPDATE items SET value = 0 WHERE id = 2; DELETE FROM items WHERE id = 3;
+        INSERT INTO items SELECT -1 - range, 0 FROM range(100_000); COMMIT"""
+    uploads = {"client": "writer", "method": "PUT", "key_contains": "logs/"}
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", **uploads):
+        pool.submit(writer.execute, UPDATE).result(60)
+        commit = pool.submit(writer.execute, change)
+        wait_until(lambda: count_wal_bytes(get_status(monitor)["daemon"]) > 1_000_000)
+        monitor.close()
+        wait_until(lambda: writer.interrupt() or commit.done())
+        assert "unknown, and the writer's next transaction sees it" in str(commit.exception())
+    if next_statement:
+        assert fetch_row(writer, next_statement) == (4,)
+    writer.close()
+    reader = attach("reader")
+    assert fetch_row(reader, COUNT_ZEROS) == (4,)
+    assert fetch_row(reader, "SELECT count(*) FROM items") == (ROW_COUNT + 99_999,)
+    run_successfully("verify", url)
+
+
 def test_version_of_a_checkpoint_has_no_wal(url, attach):
     attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT; {DELETE}; CHECKPOINT")
     assert not has_wal(url)

@@ -448,7 +448,7 @@ impl Drop for Permit {
 
 impl GroupMember {
     /// Waits for the outcome, once. After an interrupt, the member leaves its group. That ends the
-    /// writer only if no other connection waits for it.
+    /// writer only if no other connection waits for it, and no checkpoint is being uploaded.
     pub fn wait_for_outcome(&mut self) -> Outcome {
         let (gate, membership) = (&self.gate, self.membership.as_ref().expect("it has not left"));
         let mut state = gate.state.lock();

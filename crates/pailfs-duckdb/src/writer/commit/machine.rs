@@ -337,9 +337,12 @@ impl Machine {
         }
     }
 
-    /// Whether any connection waits for the unsaved group, in one way or another.
+    /// Whether any connection waits for the unsaved group, in one way or another. A checkpoint's sync
+    /// counts as one, since it delays the group for seconds on a healthy store.
     pub fn has_waiters(&self) -> bool {
-        self.member_count + self.waiting_start_count + self.queue.len() > 0 || self.holder.is_some()
+        self.member_count + self.waiting_start_count + self.queue.len() > 0
+            || self.holder.is_some()
+            || self.is_syncing_checkpoint
     }
 
     /// Returns the id of the unsaved group, which can be empty.
