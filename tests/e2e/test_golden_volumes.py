@@ -57,6 +57,18 @@ def test_history_and_settings_of_format_2(store, url, tmp_path):
     assert compute_digests(tmp_path / "point") == expected_digests["restore_point"]
 
 
+def test_commit_journal_of_format_3(store, url, tmp_path):
+    expected_commits = upload_golden_volume(store, "format-3")["commits"]
+    assert len(expected_commits) == 2 and store.list_objects("volume/commits/")
+    listed_commits = json.loads(run_successfully("history", url, "--commits", "--json"))
+    for commit in expected_commits:
+        expected_digests = commit.pop("digests")
+        assert commit in listed_commits
+        for option in [f"--at-version={commit['version']}", f"--at={commit['time']}"]:
+            run_successfully("export", url, tmp_path / option, option, "--keep-wal")
+            assert compute_digests(tmp_path / option) == expected_digests
+
+
 def test_export_has_the_commits_of_the_wal(expected_digests, url, tmp_path):
     run_successfully("export", url, tmp_path / "out")
     assert expected_digests["latest"].keys() - list_names(tmp_path / "out") == {"golden.duckdb.wal"}

@@ -4,7 +4,7 @@ Run it once for each new format version, and never again for an old one. The vol
 of stored structure that outlives a process: log objects, a table, inline entries and objects,
 deleted ranges, retired objects, hints, a lease, confirmed and deleted named snapshots, and since
 format 2 restore points and a lowered minimum age. Since format 3 it is a promoted replica, and its
-named snapshot is from before the promotion.
+named snapshot is from before the promotion. Its commit journal has a segment and inline entries.
 """
 
 import hashlib
@@ -47,6 +47,16 @@ def run_sql(path, sql):
     subprocess.run([sys.executable, "-c", source, path, sql], check=True)
 
 
+def write_journaled_commit(store, mount, content):
+    """Commits the file `journaled`, and returns that commit's version, time and digests."""
+    with (mount.latest / "journaled").open("wb", buffering=0) as file:
+        file.write(content)
+        os.fsync(file.fileno())
+    command = ["history", store.get_url(), "--commits", "--json"]
+    commits = json.loads(run_pailfs(*command, environment=store.get_environment()).stdout)
+    return commits[-1] | {"digests": compute_digests(mount.latest)}
+
+
 def write_volume(store, scratch):
     url, environment = store.get_url(), store.get_environment()
 
@@ -74,6 +84,11 @@ def write_volume(store, scratch):
     with Mount(url, scratch / "second", writer=True, environment=environment) as mount:
         (mount.latest / "removed").unlink()
         os.truncate(mount.latest / "später sparse", 200 * 262144)
+        commits = [write_journaled_commit(store, mount, b"only in a segment")]
+        while not store.list_objects("volume/commits/"):
+            write_journaled_commit(store, mount, os.urandom(8))
+        commits.append(write_journaled_commit(store, mount, b"only in the manifest"))
+        (mount.latest / "journaled").unlink()
         point_digests = compute_digests(mount.latest)
         mount.unmount()
     # This writer is killed, and its upload never lands: its commit exists only in the manifest.
@@ -84,7 +99,8 @@ def write_volume(store, scratch):
     # A writer mount would recover the WAL when the database file is opened.
     run_command("export", url, scratch / "latest", "--keep-wal")
     latest_digests = compute_digests(scratch / "latest")
-    return {"latest": latest_digests, "first": named_digests, "restore_point": point_digests}
+    digests = {"latest": latest_digests, "first": named_digests, "restore_point": point_digests}
+    return digests | {"commits": commits}
 
 
 def main():
