@@ -56,6 +56,11 @@ The window holds every upload. Ordered keys upload about what they ingest; [rand
 That figure is computed. A limit in bytes was rejected, as for restore points: a large `DELETE` would evict the commit that undoes it.
 `journal_space.rs` in the simulation overwrites a whole database every 10 s for four hours, and checks both ends of the bound.
 
+## Erasing rows
+
+The manual's recipe rewrites the database into a new volume and deletes the old one. A checkpoint leaves a deleted row in the file's blocks, which `test_erasure.py` asserts,
+so expiring the history is not enough. `copy --replace` was rejected on paper: it keeps unchanged blocks in their log objects, which can also hold the erased ones.
+
 ## Wrong guesses
 
 - At first each flush of an idle writer entered the journal, and protected the tables that it retired for two more rounds. The simulation's bound on convergence failed.
