@@ -64,11 +64,15 @@ def restore(
 def history(url: str, *, commits: bool = False) -> list[dict[str, Any]]:
     """Returns the restore points, oldest first: `time` as a datetime, `version` and `size`.
 
-    With `commits`, returns every commit of the commit window instead.
+    With `commits`, returns every commit of the commit window instead. The first has the `time` None
+    if it is from before `pailfs upgrade`, a branch's creation, or a window above 0s.
     """
     options = ["--commits"] if commits else []
     points = json.loads(run_command("history", "--json", *options, operands=[url]))
-    return [point | {"time": datetime.fromisoformat(point["time"])} for point in points]
+    return [
+        point | {"time": point["time"] and datetime.fromisoformat(point["time"])}
+        for point in points
+    ]
 
 
 def status(url: str) -> dict[str, Any]:

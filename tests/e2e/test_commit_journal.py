@@ -107,6 +107,34 @@ def test_each_command_reads_a_version_after_crashes_and_collection(
     assert export_content() == b"a"
 
 
+@pytest.mark.parametrize("start", ["branch", "upgrade", "window"])
+def test_commit_before_the_start_of_the_journal_is_listed(
+    store, url, start_mount, monkeypatch, tmp_path, start
+):
+    monkeypatch.setenv("PAILFS_NEW_VOLUME_FORMAT", "2" if start == "upgrade" else "")
+    mount = start_mount("first", writer=True)
+    if start == "window":
+        run_successfully("retention", url, "--commit-window=0s")
+    for content in [b"earlier", b"good"]:
+        write_file(mount.latest / "x.bin", content)
+    mount.unmount()
+    if start == "branch":
+        parent_url, url = url, store.get_url("branch")
+        run_successfully("branch", "create", parent_url, url)
+    elif start == "upgrade":
+        run_successfully("upgrade", url)
+    else:
+        run_successfully("retention", url, "--commit-window=1h")
+    write_file(start_mount("second", url=url, writer=True).latest / "x.bin", b"bad")
+
+    first_commit, *later_commits = pailfs.history(url, commits=True)
+    assert first_commit["time"] is None
+    assert later_commits and all(commit["time"] for commit in later_commits)
+    assert run_successfully("history", url, "--commits").startswith("unknown time")
+    option = f"--at-version={first_commit['version']}"
+    assert export_files(url, tmp_path / "out", option) == {"x.bin": b"good"}
+
+
 def test_time_in_an_idle_period_needs_no_option(url, start_mount, export_content):
     mount = start_mount("writer", writer=True, options=NO_MAINTENANCE)
     write_file(mount.latest / "x.bin", b"first")

@@ -44,7 +44,7 @@ async fn overwrite_database(world: &Arc<World>) -> Result<()> {
         let limit = commit_count + point_count * MAX_OBJECTS_PER_POINT;
         let log_count = count_objects(world, "logs/");
         assert!(log_count <= limit, "space: {log_count} log objects exceed {limit}");
-        volume.list_commits(|_, _| Ok(())).await.map(|commits| commits.len())
+        volume.list_commits(|_| Ok(())).await.map(|commits| commits.len())
     };
     while commit_times.len() < COMMIT_COUNT {
         for _ in 0..COMMITS_PER_CHECK {

@@ -31,7 +31,8 @@ pub struct Arguments {
 /// One commit or restore point. A damaged one has a `damage` instead of a `version` and a `size`.
 #[derive(Serialize)]
 struct Row {
-    time: String,
+    /// Unknown for a commit that preceded the journal, such as the first version of a branch.
+    time: Option<String>,
     /// The version of the last sync, as `latest` and `snapshot list` show it.
     version: Option<Version>,
     /// The total size of the files, in bytes.
@@ -40,20 +41,22 @@ struct Row {
     damage: Option<String>,
 }
 
-fn describe_manifest(time: SystemTime, manifest: &Manifest) -> Result<Row, Error> {
+fn describe_manifest(time: Option<SystemTime>, manifest: &Manifest) -> Result<Row, Error> {
     let size = Namespace::decode(manifest)?.files.values().map(|file| file.size).sum();
     let version = Some(manifest.get_visible_version());
-    Ok(Row { time: format_time(time), version, size: Some(size), damage: None })
+    Ok(Row { time: time.map(format_time), version, size: Some(size), damage: None })
 }
 
 /// Returns `None` if `point` has been thinned since it was listed.
 async fn describe_point(volume: &Volume, point: RestorePoint) -> Result<Option<Row>> {
     match volume.read_restore_point(&point).await {
-        Ok(manifest) => Ok(manifest.map(|m| describe_manifest(point.time, &m)).transpose()?),
+        Ok(manifest) => {
+            Ok(manifest.map(|m| describe_manifest(Some(point.time), &m)).transpose()?)
+        }
         Err(error @ Error::Store(_)) => Err(error.into()),
         Err(error) => {
             let damage = Some(error.to_string());
-            Ok(Some(Row { time: format_time(point.time), version: None, size: None, damage }))
+            Ok(Some(Row { time: Some(format_time(point.time)), version: None, size: None, damage }))
         }
     }
 }
@@ -66,8 +69,10 @@ async fn describe_points(volume: &Volume) -> Result<Vec<Row>> {
 
 pub async fn run_history(Arguments { url, commits, json }: Arguments) -> Result<()> {
     let volume = connect_for_listing(&url).await?;
+    let describe_commit =
+        |manifest: &Manifest| describe_manifest(manifest.get_commit_time(), manifest);
     let rows = match commits {
-        true => volume.list_commits(describe_manifest).await.map_err(Into::into),
+        true => volume.list_commits(describe_commit).await.map_err(Into::into),
         false => describe_points(&volume).await,
     };
     let rows = rows.with_context(|| format!("cannot read the history of {url}"))?;
@@ -79,6 +84,7 @@ pub async fn run_history(Arguments { url, commits, json }: Arguments) -> Result<
             Some((version, size)) => format!("version {version}\t{}", ByteSize(size)),
             None => damage.unwrap_or_default(),
         };
+        let time = time.unwrap_or_else(|| format!("{:27}", "unknown time"));
         print_text(format_args!("{time}\t{description}\n"))?;
     }
     Ok(())

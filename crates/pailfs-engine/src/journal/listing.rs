@@ -49,10 +49,11 @@ impl Volume {
     }
 
     /// Returns the result of `describe` for each commit of the window, oldest first. `describe` gets the
-    /// commit's time, and its last manifest. Fails unless the volume has format 3.
+    /// commit's last manifest, which has no commit time if the commit preceded the journal. Fails unless
+    /// the volume has format 3.
     pub async fn list_commits<T>(
         &self,
-        describe: impl Fn(SystemTime, &Manifest) -> Result<T>,
+        describe: impl Fn(&Manifest) -> Result<T>,
     ) -> Result<Vec<T>> {
         let (head, _) = self.read_manifest().await?;
         head.require_format(Format::V3, "the list of commits")?;
@@ -69,10 +70,11 @@ impl Volume {
             (reads.buffered(CONCURRENT_SEGMENT_READS), BTreeMap::new());
         while let Some((key, mut next)) = segments.try_next().await? {
             while let Some(manifest) = next.filter(|manifest| manifest.version >= journal.start) {
-                if let Some(time) = manifest.get_commit_time()
-                    && !commits.contains_key(&manifest.sync_version)
-                {
-                    commits.insert(manifest.sync_version, describe(time, &manifest)?);
+                // A new volume has no metadata before its first commit.
+                let is_commit =
+                    manifest.get_commit_time().is_some() || !manifest.metadata.is_empty();
+                if is_commit && !commits.contains_key(&manifest.sync_version) {
+                    commits.insert(manifest.sync_version, describe(&manifest)?);
                 }
                 next = manifest.into_predecessor(&key)?;
             }
