@@ -131,7 +131,7 @@ pub enum Error {
     LeaseRejected(String),
     /// Like [`Error::LeaseExpired`], for a reader without a lease.
     #[error(
-        "the snapshot has expired: a reader without a lease can use a version for 7/8 of the volume's minimum age (`pailfs retention URL --min-age`) after it was last seen to be the newest, or until its named snapshot or restore point is deleted"
+        "the snapshot has expired: a reader without a lease can use a version for 7/8 of the volume's minimum age (`pailfs retention URL --min-age`) after it was last seen to be the newest, or until its named snapshot or restore point is deleted or its version leaves the commit window"
     )]
     ProtectionEnded,
     /// The caller's input is invalid.
