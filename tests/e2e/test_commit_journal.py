@@ -107,17 +107,21 @@ def test_each_command_reads_a_version_after_crashes_and_collection(
     assert export_content() == b"a"
 
 
-@pytest.mark.parametrize("start", ["branch", "upgrade", "window"])
+@pytest.mark.parametrize(
+    ("start", "keeps_writer"),
+    [("branch", False), ("upgrade", False), ("upgrade", True), ("window", False), ("window", True)],
+)
 def test_commit_before_the_start_of_the_journal_is_listed(
-    store, url, start_mount, monkeypatch, tmp_path, start
+    store, url, start_mount, monkeypatch, tmp_path, start, keeps_writer
 ):
     monkeypatch.setenv("PAILFS_NEW_VOLUME_FORMAT", "2" if start == "upgrade" else "")
-    mount = start_mount("first", writer=True)
+    mount = start_mount("first", writer=True, options=NO_MAINTENANCE)
     if start == "window":
         run_successfully("retention", url, "--commit-window=0s")
     for content in [b"earlier", b"good"]:
         write_file(mount.latest / "x.bin", content)
-    mount.unmount()
+    if not keeps_writer:
+        mount.unmount()
     if start == "branch":
         parent_url, url = url, store.get_url("branch")
         run_successfully("branch", "create", parent_url, url)
@@ -125,7 +129,9 @@ def test_commit_before_the_start_of_the_journal_is_listed(
         run_successfully("upgrade", url)
     else:
         run_successfully("retention", url, "--commit-window=1h")
-    write_file(start_mount("second", url=url, writer=True).latest / "x.bin", b"bad")
+    if not keeps_writer:
+        mount = start_mount("second", url=url, writer=True)
+    write_file(mount.latest / "x.bin", b"bad")
 
     first_commit, *later_commits = pailfs.history(url, commits=True)
     assert first_commit["time"] is None
@@ -267,10 +273,7 @@ def test_format_2_has_only_the_versions_of_its_restore_points(url, start_mount, 
 
     mount = start_mount("writer", writer=True, options=NO_MAINTENANCE)
     run_successfully("upgrade", url)
-    # The first commit can have been prepared before the upgrade.
-    write_file(mount.latest / "x.bin", b"third")
-    write_file(mount.latest / "x.bin", b"third")
-    for version, content in write_commits(mount, url, [b"fourth", b"fifth"]).items():
+    for version, content in write_commits(mount, url, [b"third", b"fourth"]).items():
         assert export_content(f"--at-version={version}") == content
 
 

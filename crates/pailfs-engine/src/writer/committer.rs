@@ -220,7 +220,12 @@ async fn replace_manifest(
         if !is_predecessor || state.check_owner(&current).is_err() {
             break current;
         }
+        // The new settings can enable the commit journal, which then starts with `current`.
+        let unrecorded_predecessor = manifest.get_journal().is_none().then(|| current.clone());
         (manifest.settings, etag) = (current.settings, current_etag);
+        if let Some(previous) = unrecorded_predecessor {
+            state.journal.update_journal(&mut manifest, &previous, &BTreeSet::new(), sent_at);
+        }
     };
     let published = state.get_snapshot().get_manifest().get_origin();
     state.volume.record_rollback(&current, published).await;
