@@ -19,6 +19,17 @@ WORKLOADS = {
     "bulk_load": ("--document-bytes=64",),
     "checkpoint": LARGE_WORKLOAD,
 }
+ACTIONS = ("pause", "delay_response")
+
+
+def generate_cases():
+    """Yields (operation, target process, rule actions). The longest have a case for each action."""
+    for operation, target in itertools.product(WORKLOADS, ["duckdb", "mount", "both"]):
+        if operation == "checkpoint" and target != "duckdb":
+            for action in ACTIONS:
+                yield pytest.param(operation, target, [action], id=f"{operation}-{target}-{action}")
+        else:
+            yield pytest.param(operation, target, ACTIONS, id=f"{operation}-{target}")
 
 
 def generate_steps(operation, target_process):
@@ -57,15 +68,16 @@ def kill_target(cluster, ingest, target_process, rule):
 
 
 @pytest.mark.timeout(3600 if IS_FULL_SCALE else 600)
-@pytest.mark.parametrize("target_process", ["duckdb", "mount", "both"])
-@pytest.mark.parametrize("operation", WORKLOADS)
-def test_sigkill_at_each_step(cluster, operation, target_process):
+@pytest.mark.parametrize(("operation", "target_process", "actions"), list(generate_cases()))
+def test_sigkill_at_each_step(cluster, operation, target_process, actions):
     ingest = cluster.start_writer("writer-0", *WORKLOADS[operation], "--commits=3")
     ingest.process.wait_for_success()
     reader = cluster.start_reader("api", "--rate=1", LARGE_WORKLOAD_MIX)
     mount, client = ingest.mount, "writer-0"
     exit_statuses = []
     for action, key, skip in generate_steps(operation, target_process):
+        if action not in actions:
+            continue
         name = f"writer-{len(exit_statuses) + 1}"
         if target_process != "duckdb" or not exit_statuses:
             # A machine that lost both processes restarts with its old disk.
