@@ -11,14 +11,14 @@ use futures::future::BoxFuture;
 use pailfs_store::{Platform, Store, StoreError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::link::list_present_members;
 use crate::member::Member;
 use crate::membership::Records;
-use crate::notices::Notice;
+use crate::notices::LastNotice;
 use crate::protocol::{ValueHash, VolumeTag};
 use crate::record::MemberRecord;
 use crate::tls::Fingerprint;
@@ -100,7 +100,7 @@ pub struct PeerGroup {
     pub(crate) members: Mutex<Members>,
     pub(crate) cache: Arc<dyn LocalCache>,
     pub(crate) counters: Counters,
-    pub(crate) last_notice: watch::Sender<Option<Notice>>,
+    pub(crate) last_notice: LastNotice,
     pub(crate) shutdown: CancellationToken,
     /// Cancelled after the delete of the record, whose key the volume's next membership reuses.
     departure: CancellationToken,
@@ -138,7 +138,7 @@ impl PeerGroup {
             members: Mutex::default(),
             cache,
             counters: Counters::default(),
-            last_notice: watch::Sender::default(),
+            last_notice: LastNotice::default(),
             shutdown: CancellationToken::new(),
             departure: CancellationToken::new(),
             platform: store.get_platform().clone(),

@@ -166,7 +166,7 @@ impl PeerGroup {
             None => create_refusal(StatusCode::BAD_REQUEST),
             Some(Request::Probe) => create_reply(StatusCode::OK, Bytes::new()),
             Some(Request::Notice(version)) => {
-                self.record_notice(version);
+                self.last_notice.record_version(version);
                 create_reply(StatusCode::OK, Bytes::new())
             }
             Some(Request::GetValue(hash)) => self.serve_value(hash, false).await,
