@@ -6,10 +6,12 @@ import pytest
 
 from e2e.mock_peer import exchange_bytes
 from e2e.peer_support import BLOCK_BYTES, NO_CACHE, PEER_OPTION
+from e2e.peer_support import wait_for_members as wait_for_mount_members
 from e2e.support import wait_until
 from e2e.test_daemon_status import find_free_port
 from e2e.test_many_volumes import create_tenants, run_in_parallel  # noqa: F401
 from e2e.test_peer_faults import start_mock  # noqa: F401
+from testkit.programs import get_last_format_2_binary
 
 pytestmark = pytest.mark.requires("openssl")
 # The 8 MB exceed what a reader without a cache keeps of the blocks that it prefetches at its open.
@@ -121,6 +123,31 @@ def test_member_of_one_volume_gets_no_chunk_and_no_request_of_another(
         assert send_request(stranger, name) == (b"", 0)
     for name, mock in mocks.items():
         assert mock.volume_tags == {compute_volume_tag(name)}
+
+
+@pytest.mark.requires("last-format-2-release")
+@pytest.mark.format_2
+def test_daemons_of_217cbbd_share_their_own_volumes(store, create_volumes, start_peer, start_mount):
+    def start_earlier_peer(name, *options):
+        url, binary = store.get_url(name), get_last_format_2_binary()
+        return start_mount(f"old-{name}", url=url, binary=binary, options=[PEER_OPTION, *options])
+
+    create_volumes("ab")
+    # A request that names no volume causes no lookup, so only a refresh finds a later daemon.
+    daemon = start_peer("daemon", "ab", [PEER_OPTION, "--lease-duration=30s"])
+    old_client = start_earlier_peer("b", *NO_CACHE)
+    wait_for_mount_members([old_client], 2)
+    wait_for_preload(daemon, "b")
+    with (old_client.latest / "pailfs.duckdb").open("rb") as file:
+        assert len(file.read()) > 8 * ROW_COUNT
+    assert old_client.get_status()["peers"]["hits"] > 0
+
+    old_owner = start_earlier_peer("a", "--peer-group=other")
+    wait_until(lambda: old_owner.get_status()["peers"]["preloaded_bytes"] > 8 * ROW_COUNT)
+    client = start_peer("client", "ab", [PEER_OPTION, "--peer-group=other", *NO_CACHE])
+    wait_for_members(client, "a", 2)
+    check_rows(client, "a")
+    assert old_owner.get_status()["peers"]["served_chunks"] > 0
 
 
 def test_volume_leaves_and_joins_again_beside_another(store, create_volumes, start_peer):
