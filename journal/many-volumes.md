@@ -90,6 +90,8 @@ A release without the header is served the volume in which it has a record. The 
 
 - A member of one volume gets 403 for another, which ends its membership there and is no failure of the daemon. It also gets 403 after 2 s without
   the read of its record, so that one volume's throttled prefix does not time out the probe that all volumes share.
+- A daemon with several volumes cannot tell which one has the record of an unknown `217cbbd` daemon, and admits it only after that volume's next listing,
+  within 5 minutes. Until then the older daemon reads from the store. A lookup in each volume would let any client cause a thousand GETs.
 - File ids are counters, so the first blocks of all volumes had the same two owners. In format 3 the volume id salts the choice.
 - The volume held its peer source, which held the volume. That cycle was harmless only while the process ended with its volume.
 - In a burst, a client that the listing lacks gets no GET. Hedged GETs had exceeded the bound on those requests.

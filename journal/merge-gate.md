@@ -67,9 +67,26 @@ Their rotation separates the three passes of the largest test in time. Deleting 
 Most remaining sleeps are the duration of a fault, or give a wrong result time to appear. Under load the latter test less, but cannot fail.
 Waiting for two polls of a damaged manifest was tried, and is wrong: a reader that has seen a rollback did not poll again.
 
+## Random thread stalls
+
+A test that depends on scheduling can pass 20 rounds on saturated cores. A preloaded library therefore stalls single threads of every process: after
+one in 25 calls of `write`, `writev`, `send`, `sendmsg`, `recv` and `epoll_wait`, it sleeps for 2 to 27 ms, or in one of eight cases for 30 to 120 ms.
+A thread spends at most an eighth of its time in stalls. One run of all passes with it, at a load average of 130, failed 8 test cases, with six causes.
+That library is not part of the gate.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A new bucket contained a manifest | Another test's writer had outlived its emulator, and reached the reused port | Each store and each `MockServer` has its own random address in 127/8 |
+| `EIO` from a held snapshot | The test resolved `latest` after its reader had, and an idle writer had published meanwhile. No process held that version | The test asks its reader for the path. The other uses of `latest.resolve()` were read, and have no such order |
+| An `ATTACH` through an unresolved link was not refused | [A fault of the product](bugs/status-read-hides-an-unresolved-link.md), by way of other tests' `pailfs status` | Fixed. The test reads the status itself |
+| A refused writer left a probe object | Its exit did not wait for a concurrent probe | Fixed in the product |
+| More than 256 reads for unknown certificates | [Hedged GETs](many-volumes.md#one-peer-port) | Fixed in the product |
+| `test_sigkill_at_each_step[checkpoint-mount]` reached its timeout | Nine rounds, each of which adds 130 MB and audits the whole database, and then the deletion of their caches | The two longest cases are split by rule action. Every step remains, and the final database has about half the size |
+
+At a load average of 110 to 180, the four split cases took 100 to 190 s, and their teardowns 52 to 132 s, in one run. The proxies of `test_transport.py` and `test_malformed_replies.py` still listen on 127.0.0.1.
+
 ## What remains
 
 - On two cores, the gate's CPU time alone takes over 160 minutes (computed).
-- A test can still observe another test's processes: `pailfs status` waits 5 s for each paused mount of the machine.
+- A test can still observe another test's processes: the tests of `pailfs status` read every mount and daemon of the machine.
 - Debian's packages are not pinned, nor are the build requirements of the wheel.
-- Under contention for the disk, the longest test has a margin of only 130 s.

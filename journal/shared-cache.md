@@ -180,4 +180,5 @@ The first poll after a commit comes early only in a large group. A writer that i
 
 `scripts/benchmark peer-notices` repeats that. With [one port for all volumes](many-volumes.md#one-peer-port), one run at a load average of 110 took 8.6 requests for each
 member to join, and had a staleness of 132/436 ms, which includes its sampling from one Python thread. A second, at 45, took 9.1 and had 155/802 ms.
-Both **miss** the target of 400 ms. By the code, a duplicate of a notice restarts the pause of 500 ms in `follow_notices` without a poll, and so delays the next version. That was not tested.
+Both **miss** the target of 400 ms. A duplicate of a notice restarted the pause of 500 ms in `follow_notices` without a poll, and so delayed the next version by up to 500 ms.
+It also restarted the interval in which a member announces nothing. Duplicates are now ignored. The benchmark has not been repeated since.
