@@ -79,8 +79,8 @@ and the other filters; scanning vectors with updated keys, with keys set to NULL
 the index in a copy's key; constants, NULLs and block offsets in a content key; refusing floats, intervals, collated and nested columns;
 leaving cold row groups to DuckDB, and continuing with them.
 
-No test detects the removal of one rule: an optional filter gives no keys if another filter of the scan can throw. That rule only preserves an error which
-DuckDB raises on a row that the query does not return.
+An optional filter gives no keys if another filter of the scan can throw. That rule only preserves an error which DuckDB raises on a row that the query
+does not return. Its test needs a table without a remainder in the tail, since DuckDB's scan of those rows raises the error anyway.
 
 ## Not done
 

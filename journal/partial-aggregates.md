@@ -100,6 +100,7 @@ Each rule was removed in turn. The tests are in `tests/extension/test_partial_ag
 | No memo for the tail's keys | `keys_of_the_tail_are_not_memoized`, in Rust |
 
 One rule has no such test: a filter of several columns in the scan is in the key. DuckDB 2.0.1 uses one only to skip row groups, and keeps the condition above the scan.
+So the key has the condition twice, and `test_similar_queries_share_no_wrong_partial` would need the rule only if DuckDB dropped the upper one.
 
 ## What failed
 

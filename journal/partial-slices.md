@@ -55,6 +55,18 @@ The rows without a checkpoint show the slices by themselves. The row after a che
 
 The first request on the second replica took 290 ms of CPU in both. The p99 of 70 ms needs an idle machine to be judged.
 
+### What the comparison adds to staleness
+
+Two readers followed one writer, one of them without partials. Each GET had a delay of 30 ms, and the load average was about 100. The medians are of eight checkpoints.
+
+| Compared columns of row groups | From the daemon's version to the reader's, ms | Without partials | Downloaded, MiB | Without partials |
+|---|---|---|---|---|
+| 90, all in the window | 166 | 98 | 138 | 138 |
+| 180, of which 147 are after the window's end | 266 | 100 | 216 | 135 |
+
+Before that, both daemons took 35 to 1,004 ms to find the version. So that wait varies by more than the comparison takes, and two runs of `sliding` cannot separate them.
+A column's usage has a first row and no last one, so a window in the past also has the later row groups compared.
+
 ### What remains
 
 In a profile of the serial requests, with the polls for the commit number, binding and optimizing take 26%, and parsing 4%. Scanning takes 8%, aggregating 6%, selecting partials 4% and merging them 2%.
@@ -88,8 +100,8 @@ Each rule was removed in turn, and a test failed.
 | Bounds have the updates; their key has the column's values | `test_answers_follow_changes_in_slices_and_edges` |
 | Bounds know of NULL | `test_slice_without_its_null_rows_is_not_reused_without_the_window` |
 | The comparison of integers, floats, strings and NULLs; with the old replica's updates; it keeps the keys of changed vectors | `test_slices_survive_a_checkpoint_only_with_equal_values` |
+| It reads the new column without replayed updates | `test_comparison_ignores_the_updates_that_follow_the_checkpoint` |
+| It requires unchanged types | `test_column_with_a_new_type_inherits_no_keys` |
 | Each vector of a slice passes; an edge is no slice; a slice ends at a vector; one above the budget is not recorded; the tail has no memo | `partials/slice_tests.rs` |
-
-No test covers two rules of the comparison: it reads the new column without replayed updates, and only if the table's types are unchanged.
 
 `differential --reuse --steps 60 --seeds 2 4` fails on both seeds without an update's vector, and without the comparison. In 110 s it did not detect bounds that lack the updates.

@@ -47,4 +47,5 @@ in one call. A first use, and earlier blocks of a file above 4 GiB, still ask th
 
 `tests/extension/test_shared_buffers.py` fails if a free block is shared, if a metadata block is, and if digests are not compared.
 For the first, a last table keeps the file from shrinking, a checkpoint frees a scanned table's blocks, and a bulk commit fills them again.
-It also fails if an unused buffer outlives its checkpoint, and `test_content_keys.py` does if an encrypted database shares buffers or has keys. No test has a pinned handle during an import.
+It also fails if an unused buffer outlives its checkpoint, and `test_content_keys.py` does if an encrypted database shares buffers or has keys.
+No test has a pinned handle during an import. Unfetched and partly fetched results, Arrow readers and prepared statements left none in an instrumented build.

@@ -227,6 +227,20 @@ def test_failing_filter_fails_as_on_the_writer(reader, items_writer):
         assert run_query(reader, condition) == run_query(items_writer, condition)
 
 
+def test_join_filter_does_not_hide_the_error_of_another_filter(reader, items_writer):
+    """DuckDB casts the text of tenant 8, whose name lies between those of the joined tenants."""
+    items_writer.execute(f"""CREATE TABLE texts AS SELECT 'name ' || range % 100 AS name,
+        if(range % 100 = 8, 'text', (range % 7)::VARCHAR) AS number
+        FROM range({5 * ROW_GROUP_ROWS});
+        CREATE TABLE tenants AS SELECT unnest([7, 20, 90]) AS id; CHECKPOINT""")
+    query = "SELECT max(number) FROM texts WHERE name IN (SELECT 'name ' || id FROM tenants)"
+    compare_answers(reader, items_writer, [query])
+    assert count_row_groups(reader, query)[0] > 0
+    for connection in [items_writer, reader]:
+        with pytest.raises(duckdb.ConversionException):
+            fetch_row(connection, f"{query} AND number::INTEGER > 2")
+
+
 def test_entries_stay_within_the_memory_limit(reader, items_writer):
     reader.execute("SET GLOBAL pailfs_reuse_memory = '256KiB'")
     expected = items_writer.execute(QUERIES[0]).fetchall()

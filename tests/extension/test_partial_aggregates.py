@@ -184,6 +184,9 @@ def test_open_transaction_keeps_its_version(reader, writer):
         TOTALS + " WHERE amount > {value}",
         TOTALS + " WHERE shop = {value}",
         TOTALS + " WHERE amount + shop > {value}",
+        # The scan skips row groups by these filters of several columns.
+        TOTALS + " WHERE id + day > {value}0000",
+        TOTALS + " WHERE id > {value}0000 OR day IS NULL",
         "SELECT sum(amount * {value}) FROM sales",
         "SELECT count(*) FILTER (shop < {value}), sum(amount) FROM sales",
         "SELECT amount % {value}, count(*) FROM sales GROUP BY ALL ORDER BY ALL",

@@ -7,8 +7,10 @@ import pytest
 
 from e2e.support import wait_until
 from extension.attachments import (  # noqa: F401
+    add_rules_for_stored_blocks,
     create_attach_function,
     fetch_row,
+    get_status,
     pause_daemon,
     wait_for_writer,
 )
@@ -19,6 +21,7 @@ ROW_COUNT = 6 * ROW_GROUP_ROWS
 MAX_SLICE_ROWS = 10_240
 TOTALS = """SELECT count(*), count(amount), sum(amount), sum(hash(label)), sum(hash(ratio::VARCHAR))
     FROM sales"""
+SUM_LEVELS = "SELECT sum(level) FROM levels"
 QUERIES = [
     TOTALS + " WHERE time >= {start}",
     TOTALS + " WHERE time >= {start} AND time < {start} + 600000 AND shop <> 1",
@@ -73,10 +76,10 @@ def record_partials(reader, writer, query):
         compare_answer(reader, writer, query)
 
 
-def checkpoint_without_a_waiting_request(reader, writer, changes):
-    """A request that waits for the checkpoint would end the comparison of its columns."""
+def run_without_a_waiting_request(reader, writer, statements):
+    """A request that waits for a checkpoint would end the comparison of its columns."""
     with pause_daemon(reader):
-        writer.execute(f"{changes}; CHECKPOINT")
+        writer.execute(statements)
     [version] = fetch_row(writer, "SELECT pailfs_version('db')")
     wait_until(lambda: fetch_row(reader, "SELECT pailfs_version('db')")[0] >= version)
 
@@ -158,9 +161,66 @@ def test_slices_survive_a_checkpoint_only_with_equal_values(reader, writer):
     def run_checkpoint():
         writer.execute("UPDATE sales SET amount = amount + 1 WHERE id IN (10000, 90000)")
         compare_answer(reader, writer, TOTALS)
-        checkpoint_without_a_waiting_request(reader, writer, ";".join(updates))
+        run_without_a_waiting_request(reader, writer, ";".join([*updates, "CHECKPOINT"]))
         return count_scanned_rows(reader, writer, TOTALS)
 
     # A reader that has fallen 4 s behind skips the comparison.
     for _ in range(2):
         wait_until(lambda: run_checkpoint() <= len(changes) * MAX_SLICE_ROWS)
+
+
+def create_constant_row_groups(writer, values):
+    """Row groups with equal constants have equal content keys, and so share their partials."""
+    writer.execute(f"""CREATE TABLE levels AS SELECT range AS id,
+        {values}[1 + range // {ROW_GROUP_ROWS}]::INTEGER AS level
+        FROM range({len(values) * ROW_GROUP_ROWS}); CHECKPOINT""")
+
+
+def test_comparison_ignores_the_updates_that_follow_the_checkpoint(reader, writer):
+    """The first row group stores 6, like the second, and its replayed updates restore the 5."""
+    create_constant_row_groups(writer, [5, 6, 5, 7, 7, 7])
+    record_partials(reader, writer, SUM_LEVELS)
+    update = f"UPDATE levels SET level = {{}} WHERE id < {ROW_GROUP_ROWS}"
+    run_without_a_waiting_request(
+        reader, writer, f"{update.format(6)}; CHECKPOINT; {update.format(5)}"
+    )
+    compare_answer(reader, writer, SUM_LEVELS)
+
+
+def test_column_with_a_new_type_inherits_no_keys(reader, writer):
+    """The first half of each INTEGER vector has the bytes of the whole SMALLINT vector."""
+    create_constant_row_groups(writer, [0, 0, 0, 0, 0, 1])
+    record_partials(reader, writer, SUM_LEVELS)
+    # A column's usage is recorded for the table's types, and ends with their last replica.
+    old_transaction = reader.cursor().execute("USE db; BEGIN")
+    expected_sum = fetch_row(old_transaction, SUM_LEVELS)
+    for new_type in ["SMALLINT", "INTEGER USING if(id % 2048 < 1024, 0, id)"]:
+        statements = f"ALTER TABLE levels ALTER level TYPE {new_type}; CHECKPOINT"
+        run_without_a_waiting_request(reader, writer, statements)
+        record_partials(reader, writer, SUM_LEVELS)
+    writer.execute("DELETE FROM levels WHERE id = 0")
+    compare_answer(reader, writer, SUM_LEVELS)
+    assert fetch_row(old_transaction, SUM_LEVELS) == expected_sum
+
+
+def test_comparison_that_waits_for_a_download_does_not_block_the_next_version(attach, store):
+    """Only the comparison reads the old blocks of the updated row groups. The query's values are
+    constant, so it starts no readahead."""
+    row_group_count, window_end = 16, 6 * ROW_GROUP_ROWS
+    attach("loader", clause="(WRITER)").execute(f"""CREATE TABLE log (id INTEGER);
+        CREATE TABLE items AS SELECT range AS id, if(range < {window_end}, 1, hash(range)) AS value
+            FROM range({row_group_count * ROW_GROUP_ROWS}); CHECKPOINT""").close()
+    # This replaces the loader's prefetch hints.
+    writer = attach("writer", clause="(WRITER)").execute("INSERT INTO log VALUES (1); CHECKPOINT")
+    reader = attach("reader")
+    query = f"SELECT sum(value) FROM items WHERE id < {window_end}"
+    record_partials(reader, writer, query)
+    with add_rules_for_stored_blocks(store, "pause", "reader") as count_paused_reads:
+        # A reader that has fallen 4 s behind skips the comparison.
+        for index in range(6, row_group_count):
+            update = f"UPDATE items SET value = 0 WHERE id = {index * ROW_GROUP_ROWS}"
+            run_without_a_waiting_request(reader, writer, f"{update}; CHECKPOINT")
+            if count_paused_reads() > 0:
+                break
+        assert count_paused_reads() > 0, get_status(reader)
+    compare_answer(reader, writer, query)

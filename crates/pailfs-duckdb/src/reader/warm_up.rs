@@ -1,9 +1,11 @@
 //! Prepares a new replica while the current one serves the requests. Each step ends as soon as a
 //! request waits for the new one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_client::protocol::Request;
+use pailfs_client::{Error, ErrorKind, run_with_wait_check};
 
 use super::clock::read_clock;
 use super::follower::{CHECK_INTERVAL, State};
@@ -23,15 +25,25 @@ fn get_served_staleness(state: &State) -> Duration {
 }
 
 impl Follower {
-    /// Loads the metadata that recent queries have used into the replica `id`.
-    pub(super) fn warm_up_replica(&self, host: &dyn ReplicaHost, id: u64) {
-        let should_stop = || {
-            let state = self.state.lock();
-            !is_delay_allowed(&state) || get_served_staleness(&state) > MAX_WARM_UP_STALENESS
+    /// Loads what recent queries have used into the replica `id`. Its end also cancels a read that
+    /// waits for a download.
+    pub(super) fn warm_up_replica(self: &Arc<Self>, host: &dyn ReplicaHost, id: u64) {
+        let follower = self.clone();
+        let check_wait = move |_| {
+            if follower.should_stop_warm_up() {
+                return Err(Error::new(ErrorKind::Storage, "the replica's warm-up has ended"));
+            }
+            Ok(())
         };
         if self.state.lock().replicas.current.is_some() {
-            host.warm_up_replica(id, &should_stop);
+            let run_warm_up = || host.warm_up_replica(id, &|| self.should_stop_warm_up());
+            run_with_wait_check(Box::new(check_wait), run_warm_up);
         }
+    }
+
+    fn should_stop_warm_up(&self) -> bool {
+        let state = self.state.lock();
+        !is_delay_allowed(&state) || get_served_staleness(&state) > MAX_WARM_UP_STALENESS
     }
 
     /// Waits until the daemon has the blocks of the replica `id` that recent queries would read.
