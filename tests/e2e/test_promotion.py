@@ -73,6 +73,21 @@ def test_restarted_follower_does_not_undo_a_promotion(regions, writer):
     assert count_rows(regions.open_writer()) == 3
 
 
+def test_promotion_outlasts_the_loss_of_the_manifest(regions, writer):
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    regions.run_command("snapshot create", "replicated")
+    follower.stop()
+    regions.promote_replica()
+    with regions.open_writer() as successor:
+        insert_row(successor)
+    regions.run_command("snapshot create", "promoted")
+    regions.stores["west"].delete_object("volume/manifest")
+    regions.run_command("restore", "replicated")
+    assert "the target was promoted" in regions.start_follower("--replace").wait_for_failure()
+    assert count_rows(regions.open_writer()) == 1
+
+
 def test_way_back_to_the_first_region(regions, writer):
     east_reader = regions.open_reader("east")
     kept_version, lost_version = fail_over(regions, writer)

@@ -248,6 +248,25 @@ def test_replica_keeps_commits_that_its_source_has_lost(regions, store, url, tmp
     assert export_replica(regions, tmp_path / "out") == {"x.duckdb": content}
 
 
+@pytest.mark.parametrize("command", [["repair"], ["restore", "first"]], ids=["repair", "restore"])
+def test_replica_stays_one_when_its_lost_manifest_is_replaced(regions, writer, url, command):
+    writer.execute("CHECKPOINT")
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    regions.run_command("snapshot create", "first")
+    follower.wait_for_version(insert_row(writer))
+    follower.stop()
+    regions.stores["west"].delete_object("volume/manifest")
+    regions.run_command(*command)
+    assert regions.get_status()["replica_of"] == url
+    with pytest.raises(duckdb.Error, match="is a replica"):
+        regions.open_writer()
+
+    version = insert_row(writer)
+    regions.start_follower().wait_for_version(version)
+    assert count_rows(regions.open_reader(), min_version=version) == 3
+
+
 @pytest.mark.requires("last-format-2-release")
 def test_earlier_release_is_a_source_and_uses_a_replica_only_after_its_promotion(
     regions, start_mount, url, tmp_path

@@ -187,10 +187,16 @@ impl LostManifest {
         if stored.versions.iter().any(|stored| matches!(stored, StoredVersion::Point(_))) {
             settings.format = settings.format.max(Format::V2);
         }
+        // Only `pailfs promote` ends a replication, and a replica names the sync whose files it has.
+        let mut replication = newest.replication.clone();
+        if let Some(state) = replication.as_mut().filter(|state| state.promotion_version.is_none()) {
+            state.commit = source.get_manifest().get_source_commit().cloned();
+        }
         Ok(Manifest {
             volume_id: newest.volume_id,
             hash_seed: newest.hash_seed,
             bases: newest.bases.clone(),
+            replication,
             settings,
             version: Version(counter),
             epoch: Epoch(counter),
