@@ -128,7 +128,10 @@ impl Regions {
             sleep(random.generate_duration(Duration::from_millis(500))).await;
         }
         match ending {
-            Ending::CatchUp => self.check_idle_source(&writer).await,
+            Ending::CatchUp => {
+                self.check_idle_source(&writer).await?;
+                self.check_source_lease_expiry(writer).await
+            }
             Ending::Promotion => self.check_promotion(writer).await,
             Ending::TargetRecreation => self.check_target_recreation(writer).await,
             Ending::SourceRecreation | Ending::SourceRollback => {
@@ -192,6 +195,20 @@ impl Regions {
         snapshots.wait_for_snapshot(Duration::ZERO).await?;
         assert!(!snapshots.get_freshness().reachable, "freshness: a dead follower is no outage");
         Ok(())
+    }
+
+    /// The source commits during a partition that outlasts the follower's lease on it.
+    async fn check_source_lease_expiry(self: &Arc<Self>, mut writer: SourceWriter) -> Result<()> {
+        self.catch_up(writer.get_version()).await;
+        let follower = self.followers.lock().last().cloned().expect("`catch_up` has started one");
+        let duration = self.source.settings.options.lease_duration * 2;
+        follower.partition_from_source(duration);
+        let copied_files = writer.files.clone();
+        while writer.files == copied_files {
+            writer.commit_change(&self.syncs).await?;
+        }
+        sleep(duration + OBSERVATION_DURATION).await;
+        self.check_target_files(&writer.files).await.map(drop)
     }
 
     /// The source's writer continues, and supervisors restart the followers with `--replace`.

@@ -43,6 +43,11 @@ impl FollowerProcess {
         self.connections[0].pause_process(duration);
     }
 
+    pub fn partition_from_source(&self, duration: Duration) {
+        let connection = &self.connections[0];
+        connection.history.lock().partitioned_until = connection.world.get_time() + duration;
+    }
+
     async fn follow_source(&self, source: Arc<Volume>, options: FollowOptions) -> Result<Error> {
         let connection = &self.connections[1];
         let (manifest, _) = source.read_manifest().await?;
