@@ -21,7 +21,7 @@ from e2e.commands import (
     run_successfully,
 )
 from e2e.replication import assert_refusal, insert_row
-from e2e.support import count_rows, get_extension_status, wait_until, write_file
+from e2e.support import count_rows, get_extension_status, read_bucket, wait_until, write_file
 from testkit.mount import pause_process, run_pailfs
 from testkit.programs import get_last_format_2_binary
 
@@ -245,6 +245,39 @@ def test_replica_keeps_commits_that_its_source_has_lost(regions, store, url, tmp
         path.write_bytes(generate_database_bytes(1, seed=seed))
         run_successfully("import", path, url, "--replace")
     assert "pass --replace" in regions.start_follower().wait_for_failure()
+    assert export_replica(regions, tmp_path / "out") == {"x.duckdb": content}
+
+
+@pytest.mark.without_history
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_receipt_decides_after_more_writers_than_the_source_records(
+    regions, store, url, tmp_path, is_rolled_back
+):
+    store.set_network(latency_ms=(0, 0))
+    import_generated_file(url, tmp_path, 1)
+    older_objects = read_bucket(store)
+
+    def import_version(seed):
+        (path := tmp_path / "x.duckdb").write_bytes(content := generate_database_bytes(1, seed))
+        run_successfully("import", path, url, "--replace")
+        return content
+
+    content = import_version(1)
+    follower = regions.start_follower()
+    follower.wait_for_version(get_status(url)["version"])
+    follower.stop()
+    if is_rolled_back:
+        for key in store.list_objects():
+            store.delete_object(key)
+        for key, body in older_objects.items():
+            store.put_object(key, body)
+    for seed in range(2, 21):
+        last_content = import_version(seed)
+    if is_rolled_back:
+        assert "pass --replace" in regions.start_follower().wait_for_failure()
+    else:
+        regions.start_follower().wait_for_version(get_status(url)["version"])
+        content = last_content
     assert export_replica(regions, tmp_path / "out") == {"x.duckdb": content}
 
 

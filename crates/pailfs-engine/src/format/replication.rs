@@ -50,6 +50,10 @@ pub struct SourceCommit {
     /// The replica's file id for each file id of the source.
     #[prost(btree_map = "uint64, uint64", tag = "8")]
     pub file_ids: BTreeMap<u64, u64>,
+    /// The origin in the last [`CopyReceipt`](super::CopyReceipt) that the source has accepted for
+    /// this replica, which is that of this sync or of an earlier one.
+    #[prost(string, optional, tag = "9")]
+    pub receipt_origin: Option<String>,
 }
 
 /// How current a replica is. Its follower replaces the record each second, by a conditional PUT.

@@ -189,7 +189,8 @@ impl LostManifest {
         }
         // Only `pailfs promote` ends a replication, and a replica names the sync whose files it has.
         let mut replication = newest.replication.clone();
-        if let Some(state) = replication.as_mut().filter(|state| state.promotion_version.is_none()) {
+        if let Some(state) = replication.as_mut().filter(|state| state.promotion_version.is_none())
+        {
             state.commit = source.get_manifest().get_source_commit().cloned();
         }
         Ok(Manifest {

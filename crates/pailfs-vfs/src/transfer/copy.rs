@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_series_start, is_same_series};
-use pailfs_engine::format::{CopyReceipt, Envelope, Format, Manifest, TaggedRecord};
+use pailfs_engine::format::{CopyReceipt, Envelope, Format, Manifest, SourceCommit, TaggedRecord};
 use pailfs_engine::{
     COPY_RECORD_KEY, Error, Options, Reader, Result, Snapshot, Version, Volume, Writer,
 };
@@ -107,17 +107,19 @@ impl CopyRecord {
     }
 
     /// Returns why a copy of `source` could drop the commit `origin`, which was copied last.
+    /// `receipt_origin` is the commit that the last receipt names.
     async fn find_divergence(
         &self,
         source: &Snapshot,
         origin: &str,
+        receipt_origin: &str,
     ) -> Result<Option<&'static str>> {
         let volume = source.get_volume();
         let (has_ancestor, lineage) =
             try_join(volume.has_ancestor(source.get_manifest(), origin), volume.read_lineage())
                 .await?;
         let has_receipt = |target_id| {
-            lineage.receipts.contains(&CopyReceipt { target_id, origin: origin.into() })
+            lineage.receipts.contains(&CopyReceipt { target_id, origin: receipt_origin.into() })
         };
         Ok(match has_ancestor {
             _ if lineage.has_lost_commit(origin) => Some(LOST_COMMIT_CAUSE),
@@ -148,14 +150,19 @@ fn compute_digest(metadata: &[u8], source_id: u64) -> Vec<u8> {
     xxh3_128_with_seed(metadata, source_id).to_le_bytes().into()
 }
 
-/// Fails unless `source` continues from its commit `origin`, which was read at `location_digest`.
+/// Fails unless `source` continues from its `commit`, which the replica `target_id` has.
 pub(super) async fn check_continuation(
     source: &Snapshot,
-    origin: &str,
-    location_digest: &[u8],
+    commit: &SourceCommit,
+    target_id: u64,
 ) -> Result<()> {
-    let record = CopyRecord { location_digest: location_digest.into(), ..CopyRecord::default() };
-    record.find_divergence(source, origin).await?.map_or(Ok(()), |cause| Err(refuse_source(cause)))
+    let record = CopyRecord {
+        location_digest: commit.location_digest.clone(),
+        receipt_target_id: commit.receipt_origin.as_ref().map(|_| target_id),
+        ..CopyRecord::default()
+    };
+    let cause = record.find_divergence(source, &commit.origin, commit.receipt_origin()).await?;
+    cause.map_or(Ok(()), |cause| Err(refuse_source(cause)))
 }
 
 pub(super) fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
@@ -213,7 +220,7 @@ impl CopySource {
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
         let (last_copy, record_condition) = CopyRecord::read_record(target).await?;
         let divergence = match last_copy.get_required_origin(&snapshot, may_replace) {
-            Some(origin) => last_copy.find_divergence(&snapshot, origin).await?,
+            Some(origin) => last_copy.find_divergence(&snapshot, origin, origin).await?,
             None => None,
         };
         Ok(Self { snapshot, last_copy, record_condition, may_replace, divergence })

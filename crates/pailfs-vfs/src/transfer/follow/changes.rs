@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use pailfs_engine::format::{Manifest, SourceCommit};
+use futures::future::join;
+use pailfs_engine::format::{CopyReceipt, Manifest, SourceCommit};
 use pailfs_engine::{Error, Result, Snapshot, Writer};
 use parking_lot::Mutex;
 
@@ -69,6 +70,20 @@ impl ChunkSource for FollowedSource<'_> {
     }
 }
 
+/// Stores the receipt of the replica `target_id` for `snapshot` in the source, and returns its origin.
+/// Returns `last_origin`, whose receipt remains, if the source does not accept it.
+async fn renew_receipt(
+    snapshot: &Snapshot,
+    target_id: u64,
+    last_origin: Option<&str>,
+) -> Option<String> {
+    let receipt = CopyReceipt { target_id, origin: snapshot.get_manifest().format_origin() };
+    match snapshot.get_volume().store_receipt(&receipt, last_origin).await {
+        true => Some(receipt.origin),
+        false => last_origin.map(str::to_owned),
+    }
+}
+
 /// Publishes the files of `snapshot` in the volume of `writer`, whose version is `current`. If
 /// `previous` is given, `current` has its files.
 pub(super) async fn publish_changes(
@@ -76,6 +91,7 @@ pub(super) async fn publish_changes(
     previous: Option<&Snapshot>,
     writer: &Writer,
     current: &ReplacedVersion,
+    is_receipt_due: bool,
     progress: &Mutex<FollowerProgress>,
 ) -> Result<()> {
     let manifest = snapshot.get_manifest();
@@ -88,8 +104,17 @@ pub(super) async fn publish_changes(
     };
     let mut files = Namespace::decode(manifest)?;
     files.source_versions = list_source_versions(manifest)?;
-    let replacement =
-        Replacement::upload_changes(&source, &files, writer, current, progress).await?;
+    let last_origin = last_commit.and_then(|commit| commit.receipt_origin.as_deref());
+    let target_id = current.snapshot.get_manifest().volume_id.0;
+    let receipt = async {
+        match is_receipt_due {
+            true => renew_receipt(snapshot, target_id, last_origin).await,
+            false => last_origin.map(str::to_owned),
+        }
+    };
+    let upload = Replacement::upload_changes(&source, &files, writer, current, progress);
+    let (replacement, receipt_origin) = join(upload, receipt).await;
+    let replacement = replacement?;
 
     let metadata = replacement.metadata.clone();
     let copied_files = Namespace::decode(&Manifest { metadata, ..Manifest::default() })?.files;
@@ -104,6 +129,7 @@ pub(super) async fn publish_changes(
         writer_host: manifest.writer_host.clone(),
         location_digest: compute_location_digest(snapshot),
         file_ids: file_pairs.map(|(source, target)| (source.id.0, target.id.0)).collect(),
+        receipt_origin,
     };
     replacement.commit_in_replica(commit).await
 }

@@ -8,6 +8,7 @@
 //!   other writer opens it, and a [promotion](super::promote_replica) fences the follower.
 //! - Without `may_replace`, it publishes only a sync that continues from the last one. A source that
 //!   was rolled back, recreated or restored after damage stops it, and the replica keeps its commits.
+//!   A source that no longer shows its ancestry must have the last receipt that it has accepted.
 //! - A [`FollowerRecord`](pailfs_engine::format::FollowerRecord) confirms only a published version,
 //!   as of the time when the poll that found it newest in the source was sent.
 
@@ -44,6 +45,9 @@ const IDLE_POLL_PERIOD: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay before the volumes are opened again after an outage.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The shortest time between two receipts in the source. A rollback of the syncs after the last receipt
+/// is noticed only while the source shows its ancestry.
+const RECEIPT_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a session that an outage has ended may take to release its leases.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -221,10 +225,12 @@ impl Follower {
         let (mut heads, opened_at) = (reader.subscribe(), self.source.get_time());
         // An earlier follower can have copied a later sync than the first head has.
         let mut previous: Option<Snapshot> = None;
+        let mut receipt_due_at = Duration::ZERO;
         loop {
             let head = heads.borrow_and_update().clone();
             if head.confirmed_at >= opened_at {
-                let copy = Box::pin(self.copy_sync(&head, previous.as_ref(), writer)).await;
+                let copy = self.copy_sync(&head, previous.as_ref(), writer, &mut receipt_due_at);
+                let copy = Box::pin(copy).await;
                 copy.map_err(|error| attribute_to_expiry(error, &head, previous.as_ref()))?;
                 self.progress.lock().record_copy(&head, writer.get_snapshot().get_manifest());
                 *self.options.lock() = FollowOptions::default();
@@ -241,6 +247,7 @@ impl Follower {
         Head { snapshot, .. }: &Head,
         previous: Option<&Snapshot>,
         writer: &Writer,
+        receipt_due_at: &mut Duration,
     ) -> Result<()> {
         let (source, target) = (snapshot.get_manifest(), writer.get_snapshot());
         refuse_replica_source(source)?;
@@ -250,7 +257,7 @@ impl Follower {
         if let Some(commit) = commit.filter(|_| !may_replace) {
             // One writer's syncs continue each other, unless its first one is a restore.
             if previous.is_none_or(|old| old.get_manifest().find_author() != source.find_author()) {
-                check_continuation(snapshot, &commit.origin, &commit.location_digest).await?;
+                check_continuation(snapshot, commit, target.get_manifest().volume_id.0).await?;
             }
             if commit.version == source.sync_version.0 {
                 return Ok(());
@@ -261,7 +268,11 @@ impl Follower {
             false => ReplacedVersion::assume_intact(target),
         };
         let previous = previous.filter(|previous| previous.check_lease().is_ok());
-        publish_changes(snapshot, previous, writer, &current, &self.progress).await
+        let is_receipt_due = self.source.get_time() >= *receipt_due_at;
+        if is_receipt_due {
+            *receipt_due_at = self.source.get_time() + RECEIPT_INTERVAL;
+        }
+        publish_changes(snapshot, previous, writer, &current, is_receipt_due, &self.progress).await
     }
 }
 
