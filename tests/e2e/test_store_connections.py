@@ -76,10 +76,12 @@ def test_silent_connections_are_replaced_before_any_request_times_out(store, mou
     # Fills both connection pools.
     with ThreadPoolExecutor() as pool:
         list(pool.map(transfer_file, range(2)))
+    # MinIO can reset the connection of a PUT that it refuses, as in the writer's opening probe.
+    earlier_counts = [count_timeouts(mount) for mount in mounts]
     for client in ("writer", "reader"):
         store.silence_connections(client)
     transfer_file(2)
-    assert [count_timeouts(mount) for mount in mounts] == [0, 0]
+    assert [count_timeouts(mount) for mount in mounts] == earlier_counts
 
 
 def test_reader_leaves_a_retired_gateway(store, url, writer, cleanup, monkeypatch):
