@@ -1,6 +1,7 @@
 """Readers answer from their caches in an outage that outlasts their lease, and then catch up."""
 
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +9,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import get_status
+from e2e.commands import generate_database_bytes, get_status, run_successfully
 from e2e.support import count_rows, find_daemons, get_daemon_pid, wait_for_requests, wait_until
 from e2e.test_dormancy import list_reader_leases
 from extension.attachments import create_attach_function, fetch_row, kill_process  # noqa: F401
@@ -79,6 +80,11 @@ class Dashboard:
             return query_mount(self.mount, query)
         return self.connection.execute(query).fetchall()
 
+    def find_status_target(self):
+        if self.mount:
+            return self.mount.mountpoint
+        return find_daemon_socket(get_daemon_pid(self.connection))
+
     def get_staleness(self):
         if self.mount:
             return min(read_freshness(self.mount)["staleness_seconds"].values())
@@ -117,6 +123,46 @@ def test_dashboard_outlasts_the_collection_of_its_version(
     wait_until(lambda: dashboard.fetch_rows(SELECT_CACHED) == [(3,)])
     assert dashboard.fetch_rows(SELECT_UNCACHED) == [(3,)]
     assert list_reader_leases(url)
+
+
+@pytest.mark.parametrize("interface", ["python", "mount"])
+def test_outage_does_not_revive_a_deleted_volume(request, store, url, writer, interface):
+    load_generation(writer, 1)
+    writer.close()
+    dashboard = Dashboard(request, interface)
+    assert dashboard.fetch_rows(SELECT_CACHED) == [(1,)]
+    target = dashboard.find_status_target()
+    run_successfully("delete", url, "--yes")
+    wait_until(lambda: get_status(target)["state"] == "failed")
+    with store.add_rule("reset", client="reader"):
+        # An outage suspends the freshness bound after 10 s without a reply.
+        min_staleness = get_status(target)["staleness_seconds"] + 12
+        wait_until(lambda: get_status(target)["staleness_seconds"] > min_staleness)
+        with pytest.raises((duckdb.Error, OSError), match=r"was deleted|Input/output error"):
+            dashboard.fetch_rows(SELECT_CACHED)
+
+
+def test_idle_mount_loads_the_flushed_index_of_its_used_version(store, start_mount):
+    """The 200 index entries of each sync stay inline. The flush merges them into a table."""
+    content = generate_database_bytes(400, chunk_bytes=16384)
+    writer = start_mount("writer", writer=True, options=["--maintenance-interval=10s"])
+    with store.add_rule("pause", client="writer", method="PUT", key_contains="tables/"):
+        with (writer.latest / "file.duckdb").open("wb", buffering=0) as file:
+            for part in (content[: len(content) // 2], content[len(content) // 2 :]):
+                file.write(part)
+                os.fsync(file.fileno())
+        reader = start_mount("reader")
+        assert (reader.latest / "file.duckdb").read_bytes() == content
+        # No event shows that a reader has become idle, which takes 30 s.
+        time.sleep(31)
+    table_reads = {"operation": "GetObject", "key_contains": "tables/"}
+    wait_until(lambda: store.count_requests(client="reader", **table_reads))
+    with (
+        store.add_rule("reset", client="reader"),
+        (reader.latest / "file.duckdb").open("rb") as file,
+    ):
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert file.read() == content
 
 
 def test_second_process_reads_the_daemons_cache_and_max_staleness_fails(store, writer, attach):

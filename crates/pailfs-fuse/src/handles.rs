@@ -83,10 +83,15 @@ impl Mount {
                 !is_writing && is_wal_name(&request.file_name) && !self.is_file_open(file_id);
             writer_request = Some(request);
         }
+        let record_reported_version = || {
+            if let (Node::Control(_), Role::Reader(snapshots)) = (node, self.get_role()) {
+                snapshots.record_reported_version();
+            }
+        };
+        // While the content is rendered, an outage can lower its version and a poll can raise it.
+        record_reported_version();
         let handle = self.open_file(inode, is_writing).await?;
-        if let (Handle::Control(..), Role::Reader(snapshots)) = (&handle, self.get_role()) {
-            self.snapshot_links.record_reported_version(snapshots.get_freshness().version);
-        }
+        record_reported_version();
         let number = self.insert_handle(handle.clone())?;
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
             self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
@@ -169,10 +174,8 @@ impl Mount {
                 snapshots.get_reader().record_activity();
                 // The client may open the version that it reads here.
                 snapshots.get_latest();
-                Handle::Control(
-                    file,
-                    serde_json::to_vec(&snapshots.get_freshness()).map_err(io::Error::from)?.into(),
-                )
+                let content = serde_json::to_vec(&snapshots.get_served_freshness());
+                Handle::Control(file, content.map_err(io::Error::from)?.into())
             }
             _ => return Err(Errno::EACCES.into()),
         })

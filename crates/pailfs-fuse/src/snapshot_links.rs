@@ -26,10 +26,9 @@ const RETAINED_VERSION_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct SnapshotLinks {
     recovery_lock: tokio::sync::Mutex<()>,
-    /// The newest [`RETAINED_VERSION_COUNT`] versions that a link or a lookup has shown.
+    /// The newest [`RETAINED_VERSION_COUNT`] versions that a link or a lookup has shown. The
+    /// versions in control files are recorded separately, since monitoring must not evict these.
     shown_versions: Mutex<BTreeSet<Version>>,
-    /// The newest version in a control file. Monitoring must not evict any of `shown_versions`.
-    reported_version: Mutex<Option<Version>>,
     last_recovery: Mutex<Option<(Version, Instant)>>,
 }
 
@@ -42,11 +41,6 @@ impl SnapshotLinks {
         }
     }
 
-    pub fn record_reported_version(&self, version: Version) {
-        let mut reported_version = self.reported_version.lock();
-        *reported_version = (*reported_version).max(Some(version));
-    }
-
     /// Returns the target of `latest`, or with `is_refresh` that of `refresh`.
     pub async fn choose_target(
         &self,
@@ -54,8 +48,7 @@ impl SnapshotLinks {
         is_refresh: bool,
     ) -> pailfs_vfs::Result<Version> {
         drop(timeout(QUEUE_TIMEOUT, self.recovery_lock.lock()).await);
-        let shown_version = self.shown_versions.lock().last().copied();
-        let min_version = shown_version.max(*self.reported_version.lock()).unwrap_or_default();
+        let min_version = self.shown_versions.lock().last().copied().unwrap_or_default();
         let version = if is_refresh {
             snapshots
                 .wait_for_link_target(Duration::ZERO, Duration::ZERO, min_version)
@@ -79,7 +72,7 @@ impl SnapshotLinks {
             && *snapshots.get_freshness().staleness_seconds.get(&version)? < max_staleness
             && snapshots.get_snapshot(version).is_ok()
             && self.shown_versions.lock().last() == Some(&version)
-            && *self.reported_version.lock() <= Some(version);
+            && snapshots.get_reported_version() <= version;
         is_reusable.then_some(version)
     }
 

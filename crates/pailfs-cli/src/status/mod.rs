@@ -200,7 +200,7 @@ impl MountStatus {
         let store = volume.get_store();
         let dormant = volume.is_dormant();
         let active_snapshots = snapshots.filter(|_| !dormant);
-        let freshness = active_snapshots.map(|snapshots| snapshots.get_freshness());
+        let freshness = active_snapshots.map(|snapshots| snapshots.get_served_freshness());
         let staleness_seconds =
             freshness.as_ref().and_then(|f| f.staleness_seconds.values().next_back().copied());
         let oldest_open = snapshots.and_then(|snapshots| snapshots.find_oldest_open_snapshot());
@@ -224,6 +224,10 @@ impl MountStatus {
         let commit_age = snapshots.map_or(volume.get_commit_age(), |set| set.get_latest_age());
         let (leases, lease_listing_age) = volume.get_known_leases();
         let mut task_errors = volume.get_task_errors();
+        let mut volume_status = VolumeStatus::new(url, snapshot.get_manifest(), role.list_files());
+        if let Some(freshness) = freshness.as_ref().filter(|freshness| !freshness.reachable) {
+            volume_status.version = volume_status.version.min(freshness.version);
+        }
         Self {
             role: role_name.to_owned(),
             pid: std::process::id(),
@@ -243,7 +247,7 @@ impl MountStatus {
                 Role::Writer(directory) => Some(directory.count_unsynced_bytes()),
                 Role::Reader(_) => None,
             },
-            volume: VolumeStatus::new(url, snapshot.get_manifest(), role.list_files()),
+            volume: volume_status,
             leases,
             lease_listing_age_seconds: lease_listing_age.map(|age| age.as_secs()),
             cache: CacheStatus::new(volume.get_cache_metrics()),

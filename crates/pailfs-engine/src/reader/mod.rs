@@ -9,6 +9,7 @@
 //!   handing the head out, except while the store is unreachable: then it is handed out even after
 //!   the lease has ended.
 //! - A store that throttles or refuses requests, or that answers for another key, is reachable.
+//!   So is one whose last manifest was unusable: an outage must not revive a deleted volume.
 //! - An outage can end at any time, so only the failure of a poll that was sent after a request
 //!   arrived exempts that request from its bound.
 //! - A reader writes nothing but its leases, and can [do without them](crate::leaseless). It also
@@ -229,6 +230,7 @@ impl Reader {
             || is_behind_replying_store
             || volume.store.is_reachable()
             || head.borrow().snapshot.check_access().is_err()
+            || self.get_manifest_error().is_some()
     }
 
     /// Returns the [`Volume::get_time`] at which the newest of the failed polls was sent.

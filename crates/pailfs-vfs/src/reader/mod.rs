@@ -160,8 +160,9 @@ impl SnapshotSet {
             let outcome = set.adopt_snapshot(head.snapshot, head.confirmed_at);
             set.volume.record_outcome("advance", &outcome);
             set.release_unused_snapshots();
+            // In an outage, a used version needs the index tables of the manifest of its rebase.
             if let Ok(latest) = outcome
-                && !set.reader.is_idle()
+                && (!set.reader.is_idle() || set.is_handed_out(latest.version))
             {
                 latest.start_prefetch();
             }

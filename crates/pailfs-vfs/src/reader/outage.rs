@@ -8,7 +8,7 @@
 //! - A snapshot that is kept beyond its usual release is detached from the lease, so it keeps
 //!   nothing in the bucket.
 //! - The fallback is handed out only while the store is unreachable, with its true staleness, and
-//!   never by a link after a later version.
+//!   never by a link after a later version has been shown or reported.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,9 @@ use pailfs_engine::{OutageEvidence, Version};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{MAX_STALENESS, RELEASE_GRACE_PERIOD, Retained, SnapshotDirectory, SnapshotSet};
+use super::{
+    Freshness, MAX_STALENESS, RELEASE_GRACE_PERIOD, Retained, SnapshotDirectory, SnapshotSet,
+};
 use crate::Result;
 
 /// How often a link checks whether an outage has lasted long enough for the fallback.
@@ -30,6 +32,8 @@ pub(super) struct OutageState {
     unreachable_at: Mutex<Option<Duration>>,
     /// The newest version that has been handed out, once it is released.
     fallback: Mutex<Option<Retained>>,
+    /// The newest version in a mount's control file.
+    reported_version: Mutex<Version>,
 }
 
 impl SnapshotSet {
@@ -79,11 +83,53 @@ impl SnapshotSet {
         used.filter(|_| is_outage).map(|(&version, _)| version)
     }
 
+    /// Whether a client has had `version`.
+    pub(super) fn is_handed_out(&self, version: Version) -> bool {
+        self.retained.lock().get(&version).is_some_and(|entry| entry.handed_out_at.is_some())
+    }
+
     /// Whether the latest version was adopted without a prefetch, and no client has had it.
     pub(super) fn is_latest_unloaded(&self) -> bool {
         let retained = self.retained.lock();
         let latest = retained.values().next_back();
         latest.is_some_and(|entry| entry.is_adopted_idle && entry.handed_out_at.is_none())
+    }
+
+    /// Returns the last used version, if a link would get it instead of the unloaded `latest_version`.
+    fn find_link_fallback(&self, latest_version: Version) -> Option<Version> {
+        let version = self.is_latest_unloaded().then(|| self.find_used_version(latest_version))?;
+        version.filter(|&version| version >= self.get_reported_version())
+    }
+
+    /// A shorter outage does not suspend the freshness bound.
+    fn has_exceeded_freshness_bound(&self) -> bool {
+        self.volume.get_time().saturating_sub(self.reader.get_head().confirmed_at) > MAX_STALENESS
+    }
+
+    /// Like [`SnapshotSet::get_freshness`], but ends at the version that a new request would get.
+    pub fn get_served_freshness(&self) -> Freshness {
+        let fallback = (self.has_exceeded_freshness_bound())
+            .then(|| self.find_link_fallback(self.get_freshness().version));
+        let mut freshness = self.get_freshness();
+        if let Some(version) = fallback.flatten()
+            && freshness.staleness_seconds.contains_key(&version)
+        {
+            freshness.version = version;
+            freshness.staleness_seconds.retain(|&retained, _| retained <= version);
+        }
+        freshness
+    }
+
+    /// Keeps later links at or above the version of [`SnapshotSet::get_served_freshness`].
+    pub fn record_reported_version(&self) {
+        let version = self.get_served_freshness().version;
+        let mut reported_version = self.outage.reported_version.lock();
+        *reported_version = version.max(*reported_version);
+    }
+
+    /// Returns the newest version that [`SnapshotSet::record_reported_version`] has recorded.
+    pub fn get_reported_version(&self) -> Version {
+        *self.outage.reported_version.lock()
     }
 
     /// Like [`SnapshotSet::wait_for_snapshot`], for a client that cannot try another version. In an
@@ -100,14 +146,11 @@ impl SnapshotSet {
             let max_staleness = self.volume.get_time() - required_at;
             let mut target =
                 self.wait_for_bounds(max_staleness, max_lag, OutageEvidence::LaterPoll).await?;
-            let confirmed_at = self.reader.get_head().confirmed_at;
-            if confirmed_at < required_at
-                && self.is_latest_unloaded()
-                && let Some(version) = self.find_used_version(target.version)
+            if self.reader.get_head().confirmed_at < required_at
+                && let Some(version) = self.find_link_fallback(target.version)
                 && version >= min_version
             {
-                // A shorter outage does not suspend the freshness bound.
-                if self.volume.get_time() <= confirmed_at + MAX_STALENESS {
+                if !self.has_exceeded_freshness_bound() {
                     sleep(OUTAGE_CHECK_INTERVAL).await;
                     continue;
                 }

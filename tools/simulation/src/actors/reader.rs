@@ -97,6 +97,15 @@ pub(crate) async fn check_reader_in_outage(
         sleep(delay).await;
         let arrived_at = world.get_time();
         let directory = snapshots.wait_for_latest().await.expect("outage: a request succeeds");
+        let (retained, served) = (snapshots.get_freshness(), snapshots.get_served_freshness());
+        assert_eq!(served.version, directory.version, "outage: the status has the served version");
+        assert!(
+            served.staleness_seconds.values().next_back()
+                >= retained.staleness_seconds.get(&directory.version),
+            "outage: the status has the staleness of the served version"
+        );
+        // This must not move the next request to a version that was never loaded.
+        snapshots.record_reported_version();
         check_freshness(node, directory.version, arrived_at);
         assert_eq!(directory.version, used_version, "outage: a request gets the last used version");
         if snapshots.get_freshness().version > used_version {
