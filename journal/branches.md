@@ -19,8 +19,9 @@ production. [The internals](../docs/internals/branches.md) describe the result.
 | Versions | An unused series, with each layer rewritten to the first version | A series above the parent's, which runs out after about nine levels. The liveness records keep the parent's numbers, which do not matter, since a branch deletes no object of a base |
 
 A series is chosen at random among 4,500, without those of the ancestors and of the listed siblings. A URL that is used again takes the
-next one. Two branches that were created at the same moment, or of which one was deleted before the other was created, share a series with a
-probability of 1 in 4,500. Only then can one accept a `min_version` of the other.
+next one. A creation lists the pins again after its own, so two siblings that exist at the same time never share a series. Any other two branches
+do with a probability of 1 in 4,500, or when two reused URLs pass each other. Only then can one accept a `min_version` of the other. Excluding that needs
+a random first version inside the series, and a lower bound in each reader's comparison; that was not built.
 
 ## What counts as a change of the parent
 

@@ -15,6 +15,7 @@ from e2e.commands import (
     run_successfully,
     start_command,
 )
+from e2e.replication import assert_refusal, insert_row
 from e2e.support import count_rows, read_bucket, wait_until
 from testkit.mount import run_pailfs
 from testkit.programs import get_last_format_2_binary
@@ -33,6 +34,16 @@ def list_branches(url):
 def collect_everything(url):
     run_successfully("retention", url, "0s")
     run_successfully("gc", url)
+
+
+def start_paused_creation(store, cleanup, url, branch_url, key):
+    """Returns the process, and the rule that holds its PUT of `key`."""
+    rule = store.add_rule("pause", client="creator", method="PUT", key_contains=key)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("creator"))
+        creation = start_command(cleanup, "branch", "create", url, branch_url)
+    rule.wait_until_triggered()
+    return creation, rule
 
 
 def test_branch_and_parent_are_independent(url, branch_url, writer, open_writer, open_reader):
@@ -73,6 +84,23 @@ def test_versions_of_a_sibling_or_of_a_deleted_branch_are_refused(
     for version in versions:
         with pytest.raises(pailfs.StaleSnapshotError, match=f"min_version={version}"):
             count_rows(reader, min_version=version)
+
+
+def test_concurrent_creations_get_distinct_version_ranges(
+    store, url, branch_url, writer, open_reader, cleanup
+):
+    # Equal tombstones make both creations choose the same range first.
+    urls = [branch_url, store.get_url("sibling")]
+    run_successfully("branch", "create", url, branch_url)
+    run_successfully("delete", branch_url, "--yes")
+    store.put_object("sibling/manifest", store.get_object("branch/manifest"))
+    creation, rule = start_paused_creation(store, cleanup, url, branch_url, "volume/branches/")
+    pailfs.create_branch(url, urls[1])
+    rule.release_requests()
+    assert creation.wait() == 0, creation.stderr.read()
+    assert len(store.list_objects("volume/branches/")) == 2
+    for target, other in urls, urls[::-1]:
+        assert_refusal(open_reader(target), get_status(other)["version"])
 
 
 def test_pin_protects_the_shared_objects_until_the_branch_is_deleted(
@@ -120,6 +148,48 @@ def test_branch_starts_at_an_earlier_version(store, url, tmp_path):
         assert export_database(store.get_url(name), tmp_path) == original
         message = run_expecting_error("branch", "publish", store.get_url(name))
         assert "the parent has changed" in message
+
+
+def test_branch_starts_at_any_commit_of_the_window(store, url, branch_url, writer, open_reader):
+    versions = [insert_row(writer), insert_row(writer)]
+    writer.execute("CHECKPOINT")
+    versions.append(insert_row(writer))
+    writer.close()
+    urls = [branch_url, store.get_url("second"), store.get_url("third")]
+    for target, version in zip(urls, versions, strict=True):
+        pailfs.create_branch(url, target, at_version=version)
+    assert [branch["version"] for branch in pailfs.list_branches(url)] == versions
+    collect_everything(url)
+    for row_count, (target, version) in enumerate(zip(urls, versions, strict=True), start=2):
+        assert count_rows(open_reader(target), min_version=version) == row_count
+    assert_refusal(open_reader(branch_url), versions[1])
+    assert "the parent has changed" in run_expecting_error("branch", "publish", urls[1])
+    run_successfully("branch", "publish", urls[2])
+    arguments = "branch", "create", url, store.get_url("expired"), f"--at-version={versions[0]}"
+    assert f"cannot read version {versions[0]}" in run_expecting_error(*arguments)
+
+
+def test_branch_of_a_replica_reports_the_version_of_its_source(regions, writer):
+    branch_url = regions.stores["west"].get_url("branch")
+    writer.close()
+    version = regions.get_status("east")["version"]
+    regions.start_follower().wait_for_version(version)
+    report = json.loads(regions.run_command("branch create", branch_url, "--json"))
+    [branch] = json.loads(regions.run_command("branch list", "--json"))
+    assert report["parent_version"] == branch["version"] == version
+    with pailfs.open_reader(branch_url, profile="west") as reader:
+        assert count_rows(reader, min_version=version) == 1
+        assert_refusal(reader, version + 1)
+
+
+def test_repair_of_a_branch_rebuilds_a_table_of_its_parent(store, url, branch_url, tmp_path):
+    original = import_generated_file(url, tmp_path, 300)
+    [table_key] = store.list_objects("volume/tables/")
+    expected = replace_chunks(url, tmp_path, original, range(8), seed=1)
+    run_successfully("branch", "create", url, branch_url)
+    store.delete_object(table_key)
+    assert "repaired the damage" in run_successfully("repair", branch_url)
+    assert export_database(branch_url, tmp_path) == expected
 
 
 def test_branch_can_be_restored_copied_and_repaired(store, url, branch_url, tmp_path):
@@ -192,11 +262,7 @@ def test_deletion_of_the_parent_cancels_a_stalled_creation(
     store, url, branch_url, cleanup, tmp_path, key
 ):
     import_generated_file(url, tmp_path, 4)
-    rule = store.add_rule("pause", client="creator", method="PUT", key_contains=key)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("creator"))
-        creation = start_command(cleanup, "branch", "create", url, branch_url)
-    rule.wait_until_triggered()
+    creation, rule = start_paused_creation(store, cleanup, url, branch_url, key)
     run_successfully("delete", url, "--yes")
     rule.release_requests()
     assert creation.wait() == 1
@@ -284,13 +350,13 @@ def test_branch_of_a_directory(tmp_path):
 
 
 @pytest.mark.format_2
-def test_volume_of_format_2_needs_an_upgrade(url, branch_url, tmp_path):
+def test_volume_of_format_2_needs_an_upgrade(store, url, branch_url, tmp_path):
     original = import_generated_file(url, tmp_path, 2)
     run_successfully("snapshot", "create", url, "old")
     for options in [], ["--snapshot=old"]:
         message = run_expecting_error("branch", "create", url, branch_url, *options)
         assert "run `pailfs upgrade URL`" in message
-    assert list_branches(url) == {}
+    assert list_branches(url) == {} and not store.list_objects("volume/shared/")
     run_successfully("upgrade", url)
     run_successfully("branch", "create", url, branch_url, "--snapshot=old")
     assert export_database(branch_url, tmp_path) == original
@@ -332,3 +398,18 @@ def test_217cbbd_only_reads_a_parent_and_refuses_a_branch(
             result = run_pailfs(*arguments, binary=binary)
             assert result.returncode == 1 and feature in result.stderr, result
             assert read_volume_objects() == expected_objects, arguments
+
+
+@pytest.mark.requires("last-format-2-release")
+def test_217cbbd_does_not_delete_a_parent_whose_manifest_is_lost(store, url, branch_url, tmp_path):
+    binary, original = get_last_format_2_binary(), import_generated_file(url, tmp_path, 4)
+    run_successfully("branch", "create", url, branch_url)
+    assert run_successfully("list", url).split() == [url]
+    store.delete_object("volume/manifest")
+    # The first refusal recommends the second command.
+    for target in url, f"{url}/shared", url:
+        assert run_pailfs("delete", target, "--yes", binary=binary).returncode == 1
+    assert export_database(branch_url, tmp_path) == original
+    for target in branch_url, url:
+        run_successfully("delete", target, "--yes")
+    assert list(store.list_objects("volume/")) == ["volume/manifest"]

@@ -8,9 +8,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::{ObjectInfo, PROBE_PREFIX, Store, StoreError};
+use pailfs_store::{Object, ObjectInfo, PROBE_PREFIX, Store, StoreError};
 
-use crate::branch::Pin;
+use crate::branch::{GUARD_KEY, Pin, is_guard};
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, Manifest, NamedSnapshotRecord, VolumeId};
 use crate::history::is_history_object;
@@ -69,8 +69,9 @@ pub(crate) fn may_be_manifest(body: &Bytes) -> bool {
 
 /// Whether `key` holds the manifest of a volume that has not been deleted.
 async fn is_volume_manifest(store: &Store, key: &str) -> Result<bool> {
+    let is_volume = |object: Object| decode_tombstone(&object).is_none() && !is_guard(&object);
     Ok(starts_with(store, key, Manifest::MAGIC).await?
-        && store.get(key).await?.is_some_and(|object| decode_tombstone(&object).is_none()))
+        && store.get(key).await?.is_some_and(is_volume))
 }
 
 async fn has_log_object(store: &Store) -> Result<bool> {
@@ -131,6 +132,9 @@ async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
             .any(|prefix| is_random_key(key, prefix))
     {
         return Ok(true);
+    }
+    if key == GUARD_KEY {
+        return Ok(store.get(key).await?.is_none_or(|object| is_guard(&object)));
     }
     let may_be_own = match key.strip_prefix(SNAPSHOT_PREFIX) {
         Some(_) => true,

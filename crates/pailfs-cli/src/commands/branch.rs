@@ -89,16 +89,17 @@ async fn run_create(
     let creation = run_session(
         open,
         async |(reader, plan)| {
-            Ok(create_branch(&reader.get_head(), plan.as_ref().map_err(Error::clone)?).await?)
+            let head = reader.get_head();
+            let manifest = create_branch(&head, plan.as_ref().map_err(Error::clone)?).await?;
+            Ok((manifest, head.snapshot.get_manifest().get_visible_version()))
         },
         async |(reader, _), _| reader.close().await,
     );
     let result = creation.await;
     // A later sweep deletes any probe object that remains.
     drop(volume.get_store().wait_for_probe_deletes().await);
-    let manifest =
+    let (manifest, start_version) =
         result.with_context(|| format!("cannot create the branch {branch_url} of {url}"))?;
-    let start_version = manifest.bases.last().map_or(0, |parent| parent.sync_version);
     if as_json {
         let report = json!({"url": branch_url.to_string(), "version": manifest.sync_version, "parent_version": start_version});
         return print_text(format_json(&report));

@@ -155,10 +155,12 @@ impl Volume {
         Ok(BranchPlan { branch, prefix: prefix.into(), condition, tombstone, sibling_versions })
     }
 
-    /// Fails if a collector would not find `pin`.
-    async fn check_pin_listed(&self, pin: &Pin) -> Result<()> {
-        if self.list_pins().await?.iter().any(|listed| listed.branch_id == pin.branch_id) {
-            return Ok(());
+    /// Fails if a collector would not find `pin`. Returns whether no other pin has its first version.
+    async fn check_pin_listed(&self, pin: &Pin) -> Result<bool> {
+        let mut pins = self.list_pins().await?;
+        pins.retain(|listed| listed.first_version == pin.first_version);
+        if pins.iter().any(|listed| listed.branch_id == pin.branch_id) {
+            return Ok(pins.len() == 1);
         }
         self.check_directories(&[PIN_PREFIX]).await?;
         Err(Error::InvalidArgument(format!(
@@ -181,19 +183,23 @@ impl Volume {
         manifest.settings.revision += 1;
         // Any other manifest of this volume serves as well, so one attempt is enough.
         let outcome = self.store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag));
-        if let PutOutcome::Superseded(object) = outcome.await? {
+        // The guard follows the check of the format, since an earlier release may delete a volume of format 2.
+        let (outcome, guarded) = join(outcome, self.store_guard()).await;
+        guarded?;
+        if let PutOutcome::Superseded(object) = outcome? {
             self.decode_manifest(object)?;
         }
         Ok(manifest.settings)
     }
 
-    /// Stores `pin` for `source`. Returns its ETag and the volume's settings once a branch can rely on it.
+    /// Stores `pin` for `source`. Returns its ETag and the volume's settings once a branch can rely on it,
+    /// or `None` if another pin has the same first version.
     async fn store_pin(
         &self,
         source: &Head,
         pin: &Pin,
         record: &PinRecord,
-    ) -> Result<(ETag, Settings)> {
+    ) -> Result<Option<(ETag, Settings)>> {
         let (manifest, key) = (source.snapshot.get_manifest(), pin.format_key());
         let put_pin = async {
             match self.store.put_if(&key, record.encode(), Condition::IfAbsent).await? {
@@ -211,7 +217,8 @@ impl Volume {
         let (etag, (newest, ())) = (stored?, checked?);
         let confirm =
             try_join(self.invalidate_deletions(source, &newest), self.check_pin_listed(pin));
-        Ok((etag, confirm.await?.0))
+        let (settings, is_unique) = confirm.await?;
+        Ok(is_unique.then_some((etag, settings)))
     }
 }
 
@@ -223,9 +230,13 @@ impl Manifest {
 }
 
 impl Head {
-    /// Creates the branch of `plan` at this version, and returns its first manifest. The reader must
-    /// stay open during the call.
-    pub async fn create_branch(&self, plan: &BranchPlan, start: BranchStart) -> Result<Manifest> {
+    /// Creates the branch of `plan` at this version, and returns its first manifest, or `None` if a
+    /// concurrent creation has chosen `start.version` too. The reader must stay open during the call.
+    pub async fn create_branch(
+        &self,
+        plan: &BranchPlan,
+        start: BranchStart,
+    ) -> Result<Option<Manifest>> {
         let (parent, source) = (self.snapshot.get_volume(), self.snapshot.get_manifest());
         // A stored version can be older than the upgrade of its volume.
         if self.confirmed_at != Duration::MAX {
@@ -246,17 +257,17 @@ impl Head {
                 Condition::IfMatch(ETag(etag)) => Some(etag.clone()),
                 _ => None,
             },
-            sync_version: source.sync_version.0,
+            sync_version: source.get_visible_version().0,
             is_created: false,
         };
         // `pailfs gc` releases a pin that remains after an error.
         let pin_etag;
         (pin_etag, manifest.settings) = match parent.store_pin(self, &pin, &record).await {
-            Ok((etag, settings)) => (etag, derive_settings(&settings)),
+            Ok(Some((etag, settings))) => (etag, derive_settings(&settings)),
             Err(error) if error.is_outage() => return Err(error),
-            Err(error) => {
+            result => {
                 drop(parent.store.delete(&[pin.format_key()]).await);
-                return Err(error);
+                return result.map(|_| None);
             }
         };
         let (stored, old_heartbeat) =
@@ -272,6 +283,6 @@ impl Head {
         let (marked, announced) = join(mark_pin, announce_close).await;
         parent.record_outcome("branch", &marked);
         plan.branch.record_outcome("heartbeat", &announced);
-        Ok(manifest)
+        Ok(Some(manifest))
     }
 }

@@ -11,14 +11,18 @@
 //!   its tombstone is false.
 //! - A pin is released only once the first manifest can no longer land, and the branch's prefix has a
 //!   tombstone or another volume. No key of a pin is used twice, so a late DELETE is harmless.
+//! - Nor is it sent if the listing after the pin has another pin with the same first version. Of two
+//!   concurrent creations, at least one finds the other's pin.
 //! - A branch of a branch pins only its parent, which cannot be deleted, and so keeps its own pin.
 //! - A volume deletes and compacts only its own objects.
 
 mod base_objects;
 mod create;
+mod guard;
 mod pin;
 mod release;
 
 pub use create::{BranchPlan, BranchStart};
+pub(crate) use guard::{GUARD_KEY, is_guard};
 pub(crate) use pin::Pin;
 pub use release::{BranchInfo, BranchState};

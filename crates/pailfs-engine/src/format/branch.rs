@@ -34,7 +34,7 @@ pub struct PinRecord {
     /// The ETag of the tombstone that the branch's first manifest replaces, if there was one.
     #[prost(string, optional, tag = "2")]
     pub replaced_etag: Option<String>,
-    /// The commit at which the branch starts.
+    /// The commit at which the branch starts, as [`Manifest::get_visible_version`] returns it.
     #[prost(uint64, tag = "3")]
     pub sync_version: u64,
     /// Set once the first manifest has landed. An empty prefix is then no incomplete creation.

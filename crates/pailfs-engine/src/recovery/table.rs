@@ -77,17 +77,24 @@ impl Snapshot {
         }
         logs.sort_by_key(|(object_id, record)| (record.added, *object_id));
         let mut indexes = stream::iter(logs)
-            .map(|(id, record)| async move { (record, self.read_log_index(id, record).await) })
+            .map(|(id, record)| async move { (id, record, self.read_log_index(id, record).await) })
             .buffered(read_count);
-        while let Some((record, index)) = indexes.next().await {
+        while let Some((log_id, record, index)) = indexes.next().await {
             let entries = match index {
                 Err(Error::Corrupt { .. }) => continue,
                 index => index?.0,
             };
             for TableGuess { table, layer_position, chunks } in &mut *guesses {
                 let version = manifest.chunks.layers[*layer_position].version;
-                if record.added <= version && record.retired.is_none_or(|retired| retired > version)
-                {
+                let is_in_use = match manifest.is_base_object(table.object_id) {
+                    // Every inherited layer has the branch's first version, so only the ids have an order.
+                    true => log_id < table.object_id,
+                    false => {
+                        record.added <= version
+                            && record.retired.is_none_or(|retired| retired > version)
+                    }
+                };
+                if is_in_use {
                     chunks.extend(
                         entries.iter().copied().filter(|(key, _)| table.keys.contains(key)),
                     );

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use pailfs_duckdb::changes::is_checkpoint_of_version;
 use pailfs_duckdb::file_names::is_wal_name;
-use pailfs_duckdb::version_series::{choose_branch_start, is_same_series};
+use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_branch_start, is_same_series};
 use pailfs_engine::format::{Base, Format, Manifest, decode_value, encode_value};
 use pailfs_engine::{
     BranchPlan, BranchStart, Error, Head, Result, Snapshot, Version, Volume, Writer,
@@ -27,6 +27,9 @@ use super::repair_plan::ignore_damage;
 use super::replace::{COMPACTION_DIVISOR, ReplacedVersion, Replacement};
 use super::{Progress, RestoreSource};
 use crate::Namespace;
+
+/// After a collision, a creation skips a random number of series below this, so that its rival differs.
+const MAX_SKIPPED_SERIES: u64 = 8;
 
 /// Identifies the files of one volume. [`Base::files_digest`] has its encoding.
 #[derive(Default, Clone, Copy, Serialize, Deserialize)]
@@ -84,17 +87,20 @@ pub async fn create_branch(source: &Head, plan: &BranchPlan) -> Result<Manifest>
     };
     let mut used_versions = files.source_versions.clone();
     used_versions.extend(plan.sibling_versions.iter().map(|version| version.0));
-    let random = volume.get_store().get_platform().generate_random();
-    let start = BranchStart {
-        version: Version(choose_branch_start(
-            &used_versions,
-            plan.get_min_version(manifest).0,
-            random,
-        )),
-        metadata: files.encode(Format::V3),
-        files_digest: encode_value(&FilesDigest::compute(&files)),
-    };
-    source.create_branch(plan, start).await
+    let mut min_version = plan.get_min_version(manifest).0;
+    loop {
+        let random = volume.get_store().get_platform().generate_random();
+        let version = choose_branch_start(&used_versions, min_version, random);
+        let start = BranchStart {
+            version: Version(version),
+            metadata: files.encode(Format::V3),
+            files_digest: encode_value(&FilesDigest::compute(&files)),
+        };
+        if let Some(first_manifest) = source.create_branch(plan, start).await? {
+            return Ok(first_manifest);
+        }
+        min_version = version + random % MAX_SKIPPED_SERIES * SERIES_LENGTH;
+    }
 }
 
 /// A version of a branch that is to become the newest version of its parent.
