@@ -181,4 +181,6 @@ The first poll after a commit comes early only in a large group. A writer that i
 `scripts/benchmark peer-notices` repeats that. With [one port for all volumes](many-volumes.md#one-peer-port), one run at a load average of 110 took 8.6 requests for each
 member to join, and had a staleness of 132/436 ms, which includes its sampling from one Python thread. A second, at 45, took 9.1 and had 155/802 ms.
 Both **miss** the target of 400 ms. A duplicate of a notice restarted the pause of 500 ms in `follow_notices` without a poll, and so delayed the next version by up to 500 ms.
-It also restarted the interval in which a member announces nothing. Duplicates are now ignored. The benchmark has not been repeated since.
+It also restarted the interval in which a member announces nothing. Duplicates are now ignored. That was **not the main cause**: in alternating runs
+at a load average of 45 to 70, the p99 was 691 and 794 ms before, and 617 and 786 ms after. An untested guess is that the polls after a notice align
+the members' timers, so that no member polls early after the next commit.
