@@ -12,6 +12,11 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 CHUNK_PATH_PREFIX = "/v1/chunks/"
 
 
+class PeerServer(ThreadingHTTPServer):
+    # The default of 5 drops concurrent connections, whose retransmission takes 1 s.
+    request_queue_size = 1024
+
+
 class MockPeer:
     """Answers probes, and calls `send_chunk(handler)` for each chunk request."""
 
@@ -27,7 +32,7 @@ class MockPeer:
         self.probe_count = 0
         self.volume_tags = set()
         self.noticed_versions = []
-        self.server = ThreadingHTTPServer(("127.0.0.1", 0), self._define_handler(send_chunk))
+        self.server = PeerServer(("127.0.0.1", 0), self._define_handler(send_chunk))
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(*self.files)
         self.server.socket = context.wrap_socket(

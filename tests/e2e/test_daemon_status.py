@@ -3,7 +3,6 @@
 import json
 import os
 import signal
-import socket
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
 
@@ -13,17 +12,13 @@ from e2e.commands import get_status, run_expecting_error, run_successfully
 from e2e.daemons import create_unique_url, find_daemon, list_daemons  # noqa: F401
 from e2e.support import wait_until
 from testkit.mount import pause_process, run_pailfs
+from testkit.ports import reserve_port
 
 
 def list_all_daemons(url):
     """Uses the listing of `pailfs status`, which also asks the daemons of other tests."""
     statuses = json.loads(run_successfully("status", "--json"))
     return {name: status for name, status in statuses.items() if status.get("url") == url}
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def read_endpoint(port, path):
@@ -88,9 +83,9 @@ def test_listing_waits_for_paused_mounts_and_daemons_concurrently(
 
 
 def test_metrics_and_health_follow_a_reader_and_a_fenced_writer(url, open_writer, open_reader):
-    writer_port = find_free_port()
+    writer_port = reserve_port()
     writer = open_writer(mount_options=[f"--metrics-address={writer_port}"])
-    reader_port = find_free_port()
+    reader_port = reserve_port()
     writer.execute("CREATE TABLE items (id INTEGER)")
     reader = open_reader(mount_options=[f"--metrics-address={reader_port}"])
     writer.execute("INSERT INTO items VALUES (1)")

@@ -15,11 +15,12 @@ import pytest
 import pailfs
 from e2e.commands import get_status
 from e2e.support import find_daemons, get_daemon_pid, wait_until
-from e2e.test_daemon_status import find_free_port, read_endpoint
+from e2e.test_daemon_status import read_endpoint
 from extension.attachments import kill_process
 from extension.clients import BASE_CONFIG
 from testkit.instances import connect_with_extension
 from testkit.mount import get_pailfs_binary, pause_process
+from testkit.ports import reserve_port
 
 # About 16 MB, which exceeds the buffers of a daemon with `SMALL_MEMORY`.
 LARGE_TABLE = "SELECT hash(range) AS id FROM range(2_000_000)"
@@ -198,7 +199,7 @@ def test_further_attach_starts_no_process(writers, readers, tmp_path, monkeypatc
 def test_attach_waits_for_a_known_daemon_that_is_starting(
     store, writers, open_reader, start_python, tmp_path
 ):
-    port, url = find_free_port(), store.get_url("a")
+    port, url = reserve_port(), store.get_url("a")
     options = {
         "mount_options": [f"--metrics-address={port}"],
         "cache_directory": str(tmp_path / "r"),
@@ -294,7 +295,7 @@ def test_cache_survives_a_restart_with_another_first_volume(store, writers, read
 
 
 def test_one_port_has_the_metrics_of_all_volumes(store, create_tenants):
-    port = find_free_port()
+    port = reserve_port()
     writers = create_tenants("writers", writer=True, mount_options=f"--metrics-address={port}")
     for name in "ab":
         writers.create_volume(name)

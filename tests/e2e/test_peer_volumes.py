@@ -8,9 +8,9 @@ from e2e.mock_peer import exchange_bytes
 from e2e.peer_support import BLOCK_BYTES, NO_CACHE, PEER_OPTION
 from e2e.peer_support import wait_for_members as wait_for_mount_members
 from e2e.support import wait_until
-from e2e.test_daemon_status import find_free_port
 from e2e.test_many_volumes import create_tenants, run_in_parallel  # noqa: F401
 from e2e.test_peer_faults import start_mock  # noqa: F401
+from testkit.ports import reserve_port
 from testkit.programs import get_last_format_2_binary
 
 pytestmark = pytest.mark.requires("openssl")
@@ -71,7 +71,7 @@ def compute_volume_tag(name):
 
 def test_volumes_share_one_port_and_serve_their_own_members(create_volumes, start_peer):
     create_volumes("abc")
-    port = find_free_port()
+    port = reserve_port()
     owner = start_peer("owner", "ab", [f"--peer-address=127.0.0.1:{port}"])
     assert len(owner.list_daemon_pids("ab")) == 1
     for name in "ab":

@@ -14,7 +14,10 @@ from urllib.parse import urlsplit
 import pytest
 
 from e2e.commands import export_files, import_generated_file, run_expecting_error
+from testkit.store_processes import generate_loopback_host
 
+# A process of another test can still connect to a port that 127.0.0.1 has reassigned.
+SERVER_HOST = generate_loopback_host()
 PROXY_AUTHORIZATION = b"basic " + base64.b64encode(b"user:password").lower()
 
 
@@ -34,7 +37,7 @@ def start_server(cleanup):
 
     def start(handle_connection):
         server = socketserver.ThreadingTCPServer(
-            ("127.0.0.1", 0), lambda client, *_: handle_connection(client), bind_and_activate=False
+            (SERVER_HOST, 0), lambda client, *_: handle_connection(client), bind_and_activate=False
         )
         server.daemon_threads, server.request_queue_size = True, 128
         server.server_bind()
@@ -49,7 +52,8 @@ def start_server(cleanup):
 
 def create_certificate(path):
     command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=store"]
-    command += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+    command += ["-addext", f"subjectAltName=IP:{SERVER_HOST}"]
+    command += ["-addext", "basicConstraints=CA:FALSE"]
     command += ["-keyout", path.with_suffix(".key"), "-out", path]
     subprocess.run(command, check=True, capture_output=True)
     return path
@@ -115,7 +119,7 @@ def test_requests_pass_through_the_proxy(request, start_server, url, monkeypatch
             head = b""
         relay_bytes(client, (host, port), head)
 
-    proxy_url = f"http://user:password@127.0.0.1:{start_server(handle_connection)[1]}"
+    proxy_url = f"http://user:password@{SERVER_HOST}:{start_server(handle_connection)[1]}"
     monkeypatch.setenv(f"{scheme.upper()}_PROXY", proxy_url)
     check_round_trip(url, tmp_path)
     target = f"connect {host}:{port} " if scheme == "https" else f" http://{host}:{port}/"

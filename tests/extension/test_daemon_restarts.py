@@ -1,7 +1,6 @@
 """Transactions and readers outlive a killed daemon, whatever else happens around its restart."""
 
 import signal
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -29,6 +28,7 @@ from extension.attachments import (
 )
 from extension.test_reader_health import fetch_page
 from testkit.mount import pause_process
+from testkit.ports import reserve_port
 
 ROW_COUNT = 400_000
 CHECK_ROWS = "SELECT count_if(payload = hash(rowid)) FROM db.large"
@@ -42,12 +42,6 @@ def sql_writer(attach):
         CREATE TABLE items AS SELECT 0 AS id;
         CREATE TABLE large AS SELECT hash(range) AS payload FROM range({ROW_COUNT}); CHECKPOINT
     """)
-
-
-@pytest.fixture
-def port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def begin_transaction(reader):
@@ -177,7 +171,8 @@ def test_readers_wait_for_one_throttled_daemon(store, attach, sql_writer):
     assert len({get_daemon_pid(reader) for reader in readers}) == 1
 
 
-def test_port_of_an_exiting_or_paused_daemon_fails_no_attach(store, attach, sql_writer, port):
+def test_port_of_an_exiting_or_paused_daemon_fails_no_attach(store, attach, sql_writer):
+    port = reserve_port()
     options = {"mount_options": f"--metrics-address={port}"}
     exiting_reader = attach("reader", **options)
     filters = {"client": "reader", "operation": "DeleteObjects"}

@@ -1,7 +1,6 @@
 """A daemon's health, status and metrics describe what the queries of its readers get."""
 
 import json
-import socket
 from contextlib import closing
 from http.client import HTTPConnection
 
@@ -11,6 +10,7 @@ from extension.attachments import (
     get_status,
     wait_for_writer,
 )
+from testkit.ports import reserve_port
 
 
 def fetch_page(port, path):
@@ -21,8 +21,7 @@ def fetch_page(port, path):
 
 
 def test_health_fails_while_a_reader_cannot_advance(attach):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    port = reserve_port()
     writer = attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 0 AS id")
     reader = attach("reader", mount_options=f"--metrics-address={port}")
     transaction = reader.cursor().execute("USE db; BEGIN; FROM items")

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import socket
 import subprocess
 import urllib.error
 
@@ -18,6 +17,7 @@ from reports.support import (
     wait_for_fault_or_reply,
     write_generations,
 )
+from testkit.ports import reserve_port
 from testkit.store_processes import HTTP_OPENER
 
 NO_SPACE_MESSAGE = "No space left on device"
@@ -39,11 +39,6 @@ def create_small_disk(cleanup, tmp_path):
     return create
 
 
-def choose_free_address():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
-
-
 def read_health(address):
     try:
         response = HTTP_OPENER.open(f"http://{address}/health", timeout=30)
@@ -62,7 +57,7 @@ def test_full_disk_during_a_checkpoint_is_reported_and_loses_nothing(
     """
     for put_index in itertools.count():
         name, generation = f"writer-{put_index}", put_index * FULL_REWRITE_PERIOD
-        disk, address = create_small_disk(f"disk-{put_index}"), choose_free_address()
+        disk, address = create_small_disk(f"disk-{put_index}"), f"127.0.0.1:{reserve_port()}"
         options = [f"--metrics-address={address}"]
         mount = start_mount(name, writer=True, cache_directory=disk, options=options)
         client = start_client().open_database(mount.latest)
