@@ -5,7 +5,8 @@ import subprocess
 
 from testkit.mount import REPOSITORY_ROOT
 
-MAX_MANUAL_WORD_COUNT = 18_500
+MAX_USER_MANUAL_WORD_COUNT = 14_300
+MAX_INTERNALS_WORD_COUNT = 4_200
 
 
 def list_pages(*patterns):
@@ -18,11 +19,18 @@ def list_anchors(page):
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-def test_manual_is_within_its_word_limit():
-    pages = list_pages("README.md", "docs/*.md")
+def count_words(pages):
+    return sum(len(page.read_text().split()) for page in pages)
+
+
+def test_user_manual_is_within_its_word_limit():
     # The limit must never be a reason to omit a known issue.
-    texts = [page.read_text() for page in pages if page.name != "known-issues.md"]
-    assert 0 < sum(len(text.split()) for text in texts) < MAX_MANUAL_WORD_COUNT
+    pages = list_pages("README.md", "docs/*.md", ":!docs/known-issues.md", ":!docs/internals")
+    assert 0 < count_words(pages) < MAX_USER_MANUAL_WORD_COUNT
+
+
+def test_internals_are_within_their_word_limit():
+    assert 0 < count_words(list_pages("docs/internals/*.md")) < MAX_INTERNALS_WORD_COUNT
 
 
 def test_relative_links_have_targets():
