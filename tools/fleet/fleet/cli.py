@@ -1,10 +1,13 @@
 """The command line: `python -m fleet COMMAND`."""
 
 import argparse
+import os
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 from fleet import faults, sampling, writer_role
 from fleet.client import Machine, create_stop_event
@@ -31,8 +34,9 @@ def _parse_size(text: str) -> int:
     return int(match[1]) * _SIZE_UNITS[match[2]]
 
 
-# Flag: type, default (None if required) and description.
-_OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
+# The type, the default (None if required) and the description of a flag.
+Option = tuple[Callable[[str], object], object, str]
+OPTIONS: dict[str, Option] = {
     "--name": (str, None, "name of this machine in the records"),
     "--store": (_parse_address, None, "HOST:PORT of the emulator, or of this machine's router"),
     "--recorder": (_parse_address, None, "HOST:PORT of the recorder"),
@@ -56,6 +60,7 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--rewrite-interval": (int, 0, "commits between large checkpoints; 0 for none"),
     "--commit-interval": (float, 5.0, "seconds between commits"),
     "--maintenance-interval": (int, 60, "seconds between compaction and collection rounds"),
+    "--retention": (str, "0s", "of the new volume's history; the space targets assume 0s"),
     "--mounts": (int, 60, "reader mounts"),
     "--readers": (int, None, "reader processes"),
     "--scanners": (int, 0, "how many of the readers run one long query"),
@@ -66,40 +71,59 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--since": (float, 0.0, "Unix time; ignore the clients that started earlier"),
     "--warm-up-seconds": (float, 300.0, "seconds after the cold start that count separately"),
 }
-_MACHINE = ["--name", "--store", "--recorder", "--cache-dir"]
-_WRITER = ["--writer-cache-size", "--writer-duckdb-memory", "--maintenance-interval"]
+MACHINE_FLAGS = ["--name", "--store", "--recorder", "--cache-dir"]
+WRITER_MACHINE_FLAGS = ["--writer-cache-size", "--writer-duckdb-memory", "--maintenance-interval"]
 _SCHEDULE = ["--mounts", "--baseline-seconds", "--schedule"]
-LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes", "--rewrite-blocks"]
-WRITER_FLAGS = [*_WRITER, "--commit-interval", "--rewrite-interval"]
-READER_FLAGS = [
+LOAD_FLAGS = [
+    *WRITER_MACHINE_FLAGS,
+    "--database-size",
+    "--batch-size",
+    "--document-bytes",
+    "--rewrite-blocks",
+    "--retention",
+]
+WRITER_FLAGS = [*WRITER_MACHINE_FLAGS, "--commit-interval", "--rewrite-interval"]
+READER_MACHINE_FLAGS = [
     "--peer-address",
     "--cache-size",
-    "--scan-cache-size",
     "--memory-limit",
     "--threads",
     "--async-threads",
     "--duckdb-memory",
+]
+READER_FLAGS = [
+    *READER_MACHINE_FLAGS,
+    "--scan-cache-size",
     "--rate",
     "--scan-seconds",
     "--idle-seconds",
 ]
 
 
+def add_subcommand(
+    commands: Any, options: Mapping[str, Option], name: str, run: Command, flags: list[str]
+) -> argparse.ArgumentParser:
+    """Add the command `name` to the result of `add_subparsers`. `options` defines its `flags`."""
+    command: argparse.ArgumentParser = commands.add_parser(
+        name, help=run.__doc__, description=run.__doc__
+    )
+    command.set_defaults(run=run, since=0.0, baseline=None)
+    for flag in dict.fromkeys(flags):
+        parse, default, text = options[flag]
+        text += "" if default is None else " (default: %(default)s)"
+        command.add_argument(flag, type=parse, default=default, required=default is None, help=text)
+    return command
+
+
+def format_flags(arguments: argparse.Namespace, flags: list[str]) -> list[str]:
+    """Return the command-line arguments that give `flags` their values in `arguments`."""
+    return [f"{flag}={vars(arguments)[flag[2:].replace('-', '_')]}" for flag in flags]
+
+
 def _build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m fleet")
     commands = parser.add_subparsers(dest="command", required=True)
-
-    def add_command(name: str, run: Command, flags: list[str]) -> argparse.ArgumentParser:
-        command = commands.add_parser(name, help=run.__doc__, description=run.__doc__)
-        command.set_defaults(run=run, since=0.0, baseline=None)
-        for flag in dict.fromkeys(flags):
-            parse, default, text = _OPTIONS[flag]
-            text += "" if default is None else " (default: %(default)s)"
-            command.add_argument(
-                flag, type=parse, default=default, required=default is None, help=text
-            )
-        return command
-
+    add_command = partial(add_subcommand, commands, OPTIONS)
     counts, output = ["--readers", "--scanners"], ["--output-dir", "--warm-up-seconds"]
     local_flags = [*output, "--read-rate", "--cache-dir", *counts, *_SCHEDULE]
     add_command(
@@ -109,9 +133,9 @@ def _build_parser() -> argparse.ArgumentParser:
     )
     add_command("record", _run_record, ["--name", "--store", "--recorder", "--output-dir"])
     add_command("sample", _run_sample, ["--name", "--recorder"])
-    add_command("load", _run_load, _MACHINE + LOAD_FLAGS)
-    add_command("writer", _run_writer, _MACHINE + WRITER_FLAGS)
-    add_command("readers", _run_readers, _MACHINE + counts + READER_FLAGS)
+    add_command("load", _run_load, MACHINE_FLAGS + LOAD_FLAGS)
+    add_command("writer", _run_writer, MACHINE_FLAGS + WRITER_FLAGS)
+    add_command("readers", _run_readers, MACHINE_FLAGS + counts + READER_FLAGS)
     add_command("inject", _run_inject, ["--store", "--recorder", "--schedule"])
     add = add_command("mark", _run_mark, ["--recorder"]).add_argument
     add("boundary", choices=["start", "end"])
@@ -137,7 +161,29 @@ def _build_machine(
     )
 
 
-def _build_writer_machine(arguments: argparse.Namespace) -> Machine:
+def build_loader_machine(arguments: argparse.Namespace) -> Machine:
+    """Return the writer's machine, and make this process create volumes with `--retention`."""
+    os.environ["PAILFS_INITIAL_RETENTION"] = arguments.retention
+    return build_writer_machine(arguments)
+
+
+def build_reader_machine(arguments: argparse.Namespace, cache_size: int) -> Machine:
+    """Return the machine of `MACHINE_FLAGS` and `READER_MACHINE_FLAGS`."""
+    mount_options = (
+        f"--cache-size={cache_size}",
+        f"--memory-limit={arguments.memory_limit}",
+        *([f"--peer-address={arguments.peer_address}"] if arguments.peer_address else []),
+    )
+    settings = {
+        "threads": str(arguments.threads),
+        "async_threads": str(arguments.async_threads),
+        "memory_limit": f"{arguments.duckdb_memory}B",
+    }
+    return _build_machine(arguments, mount_options, settings)
+
+
+def build_writer_machine(arguments: argparse.Namespace) -> Machine:
+    """Return the machine of `MACHINE_FLAGS` and `WRITER_MACHINE_FLAGS`."""
     mount_options = (
         f"--cache-size={arguments.writer_cache_size}",
         f"--maintenance-interval={arguments.maintenance_interval}s",
@@ -168,30 +214,20 @@ def _run_sample(arguments: argparse.Namespace) -> None:
 def _run_load(arguments: argparse.Namespace) -> None:
     """Create the database in the store."""
     workload = Workload(batch_size=arguments.batch_size, document_bytes=arguments.document_bytes)
-    machine = _build_writer_machine(arguments)
+    machine = build_loader_machine(arguments)
     writer_role.load_database(machine, workload, arguments.database_size, arguments.rewrite_blocks)
 
 
 def _run_writer(arguments: argparse.Namespace) -> None:
     """Stand by, then ingest until SIGTERM. SIGUSR1 requests the large checkpoint."""
     writer_role.run_writer_role(
-        _build_writer_machine(arguments), arguments.commit_interval, arguments.rewrite_interval
+        build_writer_machine(arguments), arguments.commit_interval, arguments.rewrite_interval
     )
 
 
 def _run_readers(arguments: argparse.Namespace) -> None:
     """Run the readers of one machine until SIGTERM."""
     cache_size = arguments.scan_cache_size if arguments.scanners else arguments.cache_size
-    mount_options = (
-        f"--cache-size={cache_size}",
-        f"--memory-limit={arguments.memory_limit}",
-        *([f"--peer-address={arguments.peer_address}"] if arguments.peer_address else []),
-    )
-    settings = {
-        "threads": str(arguments.threads),
-        "async_threads": str(arguments.async_threads),
-        "memory_limit": f"{arguments.duckdb_memory}B",
-    }
     load = ReaderLoad(
         arguments.readers,
         arguments.scanners,
@@ -199,7 +235,7 @@ def _run_readers(arguments: argparse.Namespace) -> None:
         arguments.scan_seconds,
         arguments.idle_seconds,
     )
-    run_reader_role(_build_machine(arguments, mount_options, settings), load)
+    run_reader_role(build_reader_machine(arguments, cache_size), load)
 
 
 def _run_inject(arguments: argparse.Namespace) -> None:
@@ -233,16 +269,19 @@ def _run_local(arguments: argparse.Namespace) -> int:
     """Run every role and a schedule of faults on this machine, then the report."""
     from fleet.local_run import run_locally
 
-    def format_flags(flags: list[str]) -> list[str]:
-        return [f"{flag}={vars(arguments)[flag[2:].replace('-', '_')]}" for flag in flags]
-
-    run_locally(arguments, *map(format_flags, (LOAD_FLAGS, WRITER_FLAGS, READER_FLAGS)))
+    role_flags = (LOAD_FLAGS, WRITER_FLAGS, READER_FLAGS)
+    run_locally(arguments, *(format_flags(arguments, flags) for flags in role_flags))
     return _run_report(arguments)
 
 
 def main() -> int:
     """Run the command in `sys.argv`, and return the exit status."""
-    arguments = _build_parser().parse_args()
+    return run_command(_build_parser())
+
+
+def run_command(parser: argparse.ArgumentParser) -> int:
+    """Run the subcommand that `parser` finds in `sys.argv`, and return the exit status."""
+    arguments = parser.parse_args()
     try:
         return arguments.run(arguments) or 0
     except Exception as error:

@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 import tomllib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -20,7 +20,6 @@ STANDBY_MACHINE = "standby"
 TIMEOUT_SECONDS = 600.0
 
 _INJECTOR_MACHINE = "injector"
-_THROTTLED_SHARE = 0.5
 _POLL_SECONDS = 0.05
 
 
@@ -29,12 +28,16 @@ class Step:
     """A `[[step]]` table of a schedule. It starts `delay_seconds` after the previous step ends.
 
     A step with `instruction` is injected by another tool, and marked under the label `action`.
+    `throttled_share` belongs to the action "throttling", and the last two fields to "rate".
     """
 
     action: str
     delay_seconds: float
     duration_seconds: float = 0.0
     instruction: str = ""
+    throttled_share: float = 0.5
+    request_rate: float = 0.0
+    machine_count: int = 0
 
 
 def load_schedule(path: Path) -> list[Step]:
@@ -68,6 +71,21 @@ def mark_fault_end(recorder: Address, label: str) -> None:
     history.append_record("mark_end", label=label, ended_at=read_clock())
 
 
+def set_request_rate(recorder: Address, request_rate: float, machine_count: int) -> None:
+    """Divide `request_rate` among `machine_count` machines whose readers follow the recorder."""
+    if request_rate <= 0 or machine_count <= 0:
+        raise ValueError(f"{request_rate=} and {machine_count=} must be positive")
+    open_history(recorder, _INJECTOR_MACHINE).append_record(
+        "rate", request_rate=request_rate, machine_count=machine_count, started_at=read_clock()
+    )
+
+
+def fetch_machine_rate(client: RecorderClient) -> float:
+    """Return each machine's part of the last `set_request_rate`, or 0 before the first."""
+    record = client.query_status(_INJECTOR_MACHINE)["records"].get("rate")
+    return record["request_rate"] / record["machine_count"] if record else 0.0
+
+
 class Injector:
     """Injects faults into the store, and into the writer, which must run on this machine."""
 
@@ -76,11 +94,15 @@ class Injector:
         self._recorder = recorder
         self._client = RecorderClient(recorder)
 
-    def run_schedule(self, steps: list[Step]) -> None:
-        """Run `steps` in order."""
+    def run_schedule(
+        self, steps: list[Step], handlers: Mapping[str, Callable[[Step], None]] | None = None
+    ) -> None:
+        """Run `steps` in order. `handlers`, by action, perform steps that have an instruction."""
         for step in steps:
             time.sleep(step.delay_seconds)
             print(f"Step: {step.action}. {step.instruction}", file=sys.stderr)
+            if handlers and step.action in handlers:
+                handlers[step.action](step)
             (Injector._wait_for_mark if step.instruction else _ACTIONS[step.action])(self, step)
 
     def wait_for_record(
@@ -107,10 +129,13 @@ class Injector:
         self.wait_for_record(WRITER_MACHINE, "open")
         os.kill(self._get_record(WRITER_MACHINE, "clock")["pid"], signal.SIGUSR1)
 
+    def _set_rate(self, step: Step) -> None:
+        set_request_rate(self._recorder, step.request_rate, step.machine_count)
+
     def _throttle_store(self, step: Step) -> None:
         with (
             self._mark_fault(step),
-            self._control.add_rule("error", status=503, probability=_THROTTLED_SHARE),
+            self._control.add_rule("error", status=503, probability=step.throttled_share),
         ):
             time.sleep(step.duration_seconds)
 
@@ -150,6 +175,7 @@ class Injector:
 
 
 _ACTIONS: dict[str, Callable[[Injector, Step], None]] = {
+    "rate": Injector._set_rate,
     "throttling": Injector._throttle_store,
     "large checkpoint": lambda injector, _: injector.rewrite_blocks(),
     "store pause": Injector._pause_store,

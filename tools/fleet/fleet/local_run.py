@@ -26,50 +26,56 @@ Process = subprocess.Popen[bytes]
 _READER_MACHINE_CPU_COUNT = 4
 
 
-class _LocalFleet:
+class LocalFleet:
     """The processes of one run, with one shard of the store in each data directory.
 
-    `stack` ends them.
+    `stack` ends them. `module` is the Python module that has the roles.
     """
 
-    def __init__(self, stack: contextlib.ExitStack, arguments: argparse.Namespace) -> None:
-        self._stack = stack
+    def __init__(
+        self, stack: contextlib.ExitStack, arguments: argparse.Namespace, module: str, *flags: str
+    ) -> None:
+        """Start the store, whose shards get `flags`, and the recorder."""
+        if (history_path := arguments.output_dir / HISTORY_FILE_NAME).exists():
+            raise FileExistsError(f"{history_path} is the history of another store")
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        self._stack, self._module = stack, module
         self._output_directory: Path = arguments.output_dir
-        shard_flags = [f"--bucket={BUCKET}", f"--read-rate={arguments.read_rate}"]
+        shard_flags = [f"--bucket={BUCKET}", *flags]
         shards = [
             self._start_emulator(*shard_flags, f"--data-dir={self._create_directory(parent)}")
             for parent in arguments.data_dir
         ]
         self._control = StoreControl(self._start_emulator(*(f"--shard={url}" for url in shards)))
-        self._recorder = stack.enter_context(
+        self.recorder = stack.enter_context(
             run_recorder(
                 STORE_MACHINE_PREFIX, ("127.0.0.1", 0), self._control, self._output_directory
             )
         )
-        self.injector = Injector(self._control, self._recorder)
+        self.injector = Injector(self._control, self.recorder)
         self._cache_directory = self._create_directory(arguments.cache_dir)
         stack.callback(self._wait_for_mount_exits)
 
     def start_role(
         self, command: str, name: str, *flags: str, wrapper: Sequence[str] = ()
     ) -> Process:
-        """Start `python -m fleet COMMAND` as the machine `name`, with the log `NAME.log`."""
+        """Start `python -m MODULE COMMAND` as the machine `name`, with the log `NAME.log`."""
         arguments = [
             f"--name={name}",
             f"--store={urlsplit(self._control.endpoint).netloc}",
-            "--recorder={}:{}".format(*self._recorder),
+            "--recorder={}:{}".format(*self.recorder),
             f"--cache-dir={self._cache_directory / name}",
         ]
-        with (self._output_directory / f"{name}.log").open("w") as log:
+        with (self._output_directory / f"{name}.log").open("a") as log:
             process = subprocess.Popen(
-                [*wrapper, sys.executable, "-m", "fleet", command, *arguments, *flags],
+                [*wrapper, sys.executable, "-m", self._module, command, *arguments, *flags],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
                 # Not a new session: the scheduler compares nice values only within a session.
                 process_group=0,
             )
-        self._stack.callback(_kill_process_group, process)
+        self._stack.callback(kill_process_group, process)
         return process
 
     def _start_emulator(self, *flags: str) -> str:
@@ -97,14 +103,11 @@ def run_locally(
     """Run the command `local`. Only the history and the logs remain afterwards."""
     if not 0 < arguments.mounts <= arguments.readers - arguments.scanners:
         raise ValueError("--mounts must be positive, and at most --readers minus --scanners")
-    if (history_path := arguments.output_dir / HISTORY_FILE_NAME).exists():
-        raise FileExistsError(f"{history_path} is the history of another store")
     steps = load_schedule(arguments.schedule)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
-        fleet = _LocalFleet(stack, arguments)
+        fleet = LocalFleet(stack, arguments, "fleet", f"--read-rate={arguments.read_rate}")
         print("Loading the database", file=sys.stderr)
-        _check_exit(fleet.start_role("load", "loader", *load_flags), None)
+        check_exit(fleet.start_role("load", "loader", *load_flags), None)
         writer = fleet.start_role("writer", WRITER_MACHINE, *writer_flags)
         fleet.injector.wait_for_record(WRITER_MACHINE, "open")
         standby = fleet.start_role("writer", STANDBY_MACHINE, *writer_flags)
@@ -120,20 +123,20 @@ def run_locally(
                 f"--readers={len(range(index, arguments.readers, arguments.mounts))}",
                 f"--scanners={len(range(index, arguments.scanners, arguments.mounts))}",
                 *reader_flags,
-                wrapper=_build_reader_wrapper(index / arguments.mounts),
+                wrapper=build_reader_wrapper(index / arguments.mounts),
             )
             for index in range(arguments.mounts)
         ]
         fleet.injector.run_schedule(steps)
-        _stop_processes(readers, TIMEOUT_SECONDS + arguments.idle_seconds)
-        _stop_processes([standby], TIMEOUT_SECONDS)
+        stop_processes(readers, TIMEOUT_SECONDS + arguments.idle_seconds)
+        stop_processes([standby], TIMEOUT_SECONDS)
         if all(step.action != "writer freeze" for step in steps):
-            _stop_processes([writer], TIMEOUT_SECONDS)
+            stop_processes([writer], TIMEOUT_SECONDS)
         elif writer.wait(TIMEOUT_SECONDS) == 0:
             raise RuntimeError("the fenced writer exited without an error")
 
 
-def _build_reader_wrapper(position: float) -> list[str]:
+def build_reader_wrapper(position: float) -> list[str]:
     """Return the command prefix of a reader machine, whose CPUs start at `position` in [0, 1).
 
     A mount's threads and memory follow its CPU count. The nice value keeps the readers from
@@ -145,19 +148,22 @@ def _build_reader_wrapper(position: float) -> list[str]:
     return ["nice", "taskset", "--cpu-list", ",".join(map(str, selected))]
 
 
-def _stop_processes(processes: list[Process], timeout_seconds: float) -> None:
+def stop_processes(processes: list[Process], timeout_seconds: float) -> None:
+    """Send SIGTERM to all `processes`, and raise unless each exits with status 0."""
     for process in processes:
         process.terminate()
     for process in processes:
-        _check_exit(process, timeout_seconds)
+        check_exit(process, timeout_seconds)
 
 
-def _check_exit(process: Process, timeout_seconds: float | None) -> None:
+def check_exit(process: Process, timeout_seconds: float | None) -> None:
+    """Raise unless `process` exits with status 0."""
     if exit_status := process.wait(timeout_seconds):
         raise subprocess.CalledProcessError(exit_status, process.args)
 
 
-def _kill_process_group(process: Process) -> None:
+def kill_process_group(process: Process) -> None:
+    """Send SIGKILL to `process` and its forked readers, unless it has exited."""
     if process.poll() is None:
         os.killpg(process.pid, signal.SIGKILL)
         process.wait()

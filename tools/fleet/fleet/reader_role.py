@@ -7,7 +7,9 @@ import dataclasses
 import gc
 import multiprocessing
 import time
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import pailfs
 from fleet.client import Machine, ObservedHistory, create_stop_event
@@ -33,14 +35,17 @@ class ReaderLoad:
 
 def run_reader_role(machine: Machine, load: ReaderLoad) -> None:
     """Run the readers until SIGTERM. Raises RuntimeError if one of them fails."""
+    targets = [partial(_run_reader_process, machine, load, i) for i in range(load.reader_count)]
+    run_reader_processes(machine, targets)
+
+
+def run_reader_processes(machine: Machine, targets: Sequence[Callable[[], None]]) -> None:
+    """Fork a process for each of `targets`, and forward SIGTERM. Raises if one of them fails."""
     stop_event = create_stop_event()
     # As in a pre-fork server, the processes share the memory of the imported modules.
     gc.freeze()
     context = multiprocessing.get_context("fork")
-    processes = [
-        context.Process(target=_run_reader_process, args=(machine, load, index))
-        for index in range(load.reader_count)
-    ]
+    processes = [context.Process(target=target) for target in targets]
     for process in processes:
         process.start()
     while not stop_event.wait(1) and any(process.is_alive() for process in processes):

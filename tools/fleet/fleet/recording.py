@@ -2,6 +2,7 @@
 
 import fnmatch
 from collections import defaultdict
+from collections.abc import Mapping
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from multiprocessing import get_context
@@ -64,7 +65,7 @@ class Recording:
                 clock["started_at"] >= since or record["process"] in stores
             ):
                 self._records[record["type"]].append(record)
-        self.faults = self._build_faults()
+        self.faults = build_faults(self._records, self.machines)
         self.commits = self.list_successes("commit")
         self.queries = self.list_successes("query")
         self.requests = [query for query in self.queries if query["dashboard"] != "full_scan"]
@@ -104,7 +105,7 @@ class Recording:
         The queries are split by process. Each part also gets the writers' records, the faults,
         and the earliest answer from each commit, through which one reader constrains the others.
         """
-        shared = [*self._writes, *self.reader_opens, *self._build_fault_records()]
+        shared = [*self._writes, *self.reader_opens, *build_outage_records(self.faults)]
         earliest = {
             (query["writer_name"], query["commit_number"]): query
             for query in sorted(self.queries, key=lambda query: -query["ended_at"])
@@ -123,29 +124,32 @@ class Recording:
             }
         )
 
-    def _build_faults(self) -> list[Fault]:
-        ends = {record["label"]: record["ended_at"] for record in self._records["mark_end"]}
-        faults = []
-        for start in self._records["mark_start"]:
-            if start["label"] not in ends:
-                raise ValueError(f"the fault {start['label']!r} has a start and no end")
-            processes = frozenset(
-                process
-                for process, machine in self.machines.items()
-                if any(fnmatch.fnmatchcase(machine, pattern) for pattern in start["machines"])
-            )
-            label, is_unreachable = start["label"], start["is_unreachable"]
-            faults.append(Fault(label, processes, is_unreachable, start["started_at"], ends[label]))
-        return faults
 
-    def _build_fault_records(self) -> list[Record]:
-        """Return records for the checker, to which every fault permits errors: outages only."""
-        records: list[Record] = []
-        for fault in self.faults:
-            if fault.is_unreachable:
-                fields = vars(fault) | {"process": "", "fault_id": fault.label}
-                records += [
-                    fields | {"type": record_type, "kind": "unreachable"}
-                    for record_type in ("fault_start", "fault_end")
-                ]
-        return records
+def build_faults(records: Mapping[str, list[Record]], machines: Mapping[str, str]) -> list[Fault]:
+    """Return the marked faults. `records` is by type, and `machines` has each process's machine."""
+    ends = {record["label"]: record["ended_at"] for record in records["mark_end"]}
+    faults = []
+    for start in records["mark_start"]:
+        if start["label"] not in ends:
+            raise ValueError(f"the fault {start['label']!r} has a start and no end")
+        processes = frozenset(
+            process
+            for process, machine in machines.items()
+            if any(fnmatch.fnmatchcase(machine, pattern) for pattern in start["machines"])
+        )
+        label, is_unreachable = start["label"], start["is_unreachable"]
+        faults.append(Fault(label, processes, is_unreachable, start["started_at"], ends[label]))
+    return faults
+
+
+def build_outage_records(faults: list[Fault]) -> list[Record]:
+    """Return records for the checker, to which every fault permits errors: outages only."""
+    records: list[Record] = []
+    for fault in faults:
+        if fault.is_unreachable:
+            fields = vars(fault) | {"process": "", "fault_id": fault.label}
+            records += [
+                fields | {"type": record_type, "kind": "unreachable"}
+                for record_type in ("fault_start", "fault_end")
+            ]
+    return records

@@ -7,6 +7,8 @@ import os
 import signal
 import threading
 
+from duckdb import DuckDBPyConnection
+
 from fleet.client import Machine, ObservedHistory, create_signal_event, create_stop_event
 from fleet.sampling import start_machine_samplers, start_process_sampler
 from zinfandel.history import HistoryWriter
@@ -27,17 +29,39 @@ def load_database(
 
     Its table `rewritten` has `rewrite_block_count` incompressible blocks.
     """
-    history = ObservedHistory(machine.open_history())
-    start_process_sampler(history)
-    start_machine_samplers(machine, history)
+    history = open_sampled_history(machine)
     writer = Writer(machine.prepare_target("loader"), WriterOptions(workload), history)
     shipment_bytes = database_bytes - rewrite_block_count * BLOCK_BYTES
     row_count = shipment_bytes // (workload.document_bytes + _ROW_OVERHEAD_BYTES)
     writer.load_rows(row_count, create_stop_event())
-    writer.connection.execute(f"""
-        CREATE OR REPLACE TABLE rewritten AS
-        SELECT hash(range) AS payload FROM range({rewrite_block_count * _ROWS_PER_BLOCK})""")
+    create_rewritten_table(writer.connection, rewrite_block_count)
     writer.close()
+
+
+def open_sampled_history(machine: Machine) -> ObservedHistory:
+    """Return a history that also gets the samples of this process, its daemon and `machine`."""
+    history = ObservedHistory(machine.open_history())
+    start_process_sampler(history)
+    start_machine_samplers(machine, history)
+    return history
+
+
+def create_rewritten_table(connection: DuckDBPyConnection, block_count: int) -> None:
+    """Create the table of `rewrite_blocks`, with `block_count` incompressible blocks."""
+    connection.execute(f"""
+        CREATE OR REPLACE TABLE rewritten AS
+        SELECT hash(range) AS payload FROM range({block_count * _ROWS_PER_BLOCK})""")
+
+
+def exit_when_stopped_as_standby(stop_event: threading.Event, history: ObservedHistory) -> None:
+    """Start a thread that ends the process, since a waiting open does not observe `stop_event`."""
+
+    def exit_unless_open() -> None:
+        stop_event.wait()
+        if not history.is_open:
+            os._exit(0)
+
+    threading.Thread(target=exit_unless_open, daemon=True).start()
 
 
 def run_writer_role(
@@ -53,36 +77,28 @@ def run_writer_role(
     """
     stop_event = create_stop_event()
     rewrite_event = create_signal_event(signal.SIGUSR1)
-    history = ObservedHistory(machine.open_history())
-    start_process_sampler(history)
-    start_machine_samplers(machine, history)
-
-    def exit_if_stopped_as_standby() -> None:
-        """A waiting open does not observe `stop_event`."""
-        stop_event.wait()
-        if not history.is_open:
-            os._exit(0)
+    history = open_sampled_history(machine)
 
     def rewrite_if_requested(writer: Writer) -> None:
         is_due = rewrite_interval_commits and writer.commit_number % rewrite_interval_commits == 0
         if is_due or rewrite_event.is_set():
             rewrite_event.clear()
-            _rewrite_blocks(writer, history)
+            rewrite_blocks(writer.connection, history)
 
-    threading.Thread(target=exit_if_stopped_as_standby, daemon=True).start()
+    exit_when_stopped_as_standby(stop_event, history)
     options = WriterOptions(commit_interval_seconds=commit_interval_seconds, if_active="wait")
     run_writer(machine.prepare_target("writer"), options, history, stop_event, rewrite_if_requested)
 
 
-def _rewrite_blocks(writer: Writer, history: HistoryWriter) -> None:
+def rewrite_blocks(connection: DuckDBPyConnection, history: HistoryWriter) -> None:
     """Change one value in each row group of `rewritten`, so that a checkpoint rewrites them all.
 
     With both thresholds at 0, the commit is the checkpoint, and nothing goes to the WAL.
     """
     with history.record_operation("rewrite") as record:
-        [(row_count,)] = writer.connection.execute("SELECT count(*) FROM rewritten").fetchall()
+        [(row_count,)] = connection.execute("SELECT count(*) FROM rewritten").fetchall()
         record["block_count"] = row_count // _ROWS_PER_BLOCK
-        writer.connection.execute(f"""
+        connection.execute(f"""
             SET checkpoint_threshold = '0B';
             SET auto_checkpoint_skip_wal_threshold = 0;
             UPDATE rewritten SET payload = hash(payload) WHERE rowid % {_ROW_GROUP_SIZE} = 0;

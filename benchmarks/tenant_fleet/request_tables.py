@@ -1,0 +1,184 @@
+"""The tables of requests: latency, where their time goes, and when each machine finished."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from benchmarks.tenant_fleet.recording import Array, Phase, Recording, Requests, filter_requests
+from benchmarks.tenant_fleet.request_log import DROPPED, FAILED
+from benchmarks.tenant_fleet.workload import FleetWorkload
+from benchmarks.traffic.trial import P99_LIMIT_SECONDS
+from zinfandel.history import Record
+
+Row = dict[str, object]
+
+_FAULT_P99_LIMIT_SECONDS = 0.3
+_WINDOW_SECONDS = 5
+# Readers open a checkpoint, and rebuild what they reuse, within this time after the next commit.
+_CHECKPOINT_SECONDS = 3
+
+
+def compute_percentiles(values: Array | list[float], *percents: float) -> list[float]:
+    """Return nearest-rank percentiles, or NaN if there are no `values`."""
+    if not len(values):
+        return [math.nan] * len(percents)
+    return list(map(float, np.percentile(values, percents, method="inverted_cdf")))
+
+
+def describe_latency(recording: Recording, phase: Phase) -> Iterator[Row]:
+    """Yield the row of `phase`. A dropped request counts with its time in the queue."""
+    requests = recording.select_requests(phase.started_at, phase.ended_at)
+    numbers, milliseconds = requests["commit_number"], 1000 * requests["latency"]
+    machine_p99s = [
+        compute_percentiles(milliseconds[requests["machine_index"] == index], 99)[0]
+        for index in np.unique(requests["machine_index"])
+    ]
+    [p99] = compute_percentiles(milliseconds, 99)
+    ends = [item["ended_at"] for item in recording.commits]
+    gaps = [b - a for a, b in itertools.pairwise(ends) if phase.started_at <= b < phase.ended_at]
+    commit_seconds = [
+        item["ended_at"] - item["arrived_at"]
+        for item in recording.commits
+        if phase.started_at <= item["ended_at"] < phase.ended_at
+    ]
+    yield {
+        "Seconds": phase.ended_at - phase.started_at,
+        "Answers a second": np.sum(numbers >= 0) / (phase.ended_at - phase.started_at),
+        "Dropped; failed": [np.sum(numbers == DROPPED), np.sum(numbers == FAILED)],
+        "p50; p99; max, ms": compute_percentiles(milliseconds, 50, 99, 100),
+        "Target": "met" if p99 <= 1000 * _get_p99_limit(phase) else "MISSED",
+        "Machines' p99: 50%; 90%; last": compute_percentiles(machine_p99s, 50, 90, 100),
+        "Staleness p99; max, s": compute_percentiles(
+            recording.compute_staleness(requests), 99, 100
+        ),
+        "Batch to commit: p50; p99, s": compute_percentiles(commit_seconds, 50, 99),
+        "Longest gap, s": max(gaps, default=math.nan),
+    }
+
+
+def describe_request_time(recording: Recording, phase: Phase) -> Iterator[Row]:
+    """Yield the mean milliseconds of the typical requests and of the slowest 1%, by activity."""
+    requests = recording.select_requests(phase.started_at, phase.ended_at)
+    latency = requests["latency"]
+    low, high, p99 = compute_percentiles(latency, 45, 55, 99)
+    groups = {"p45 to p55": (latency >= low) & (latency <= high), "slowest 1%": latency >= p99}
+    for name, selection in groups.items():
+        if not selection.any():
+            continue
+        group = filter_requests(requests, selection)
+        blocked = np.maximum(group["service"] - group["cpu"] - group["run_delay"], 0)
+        miss_wait = np.minimum(group["miss_wait"], blocked)
+        advance = np.minimum(group["advance"], blocked - miss_wait)
+        times = {
+            "Latency": group["latency"],
+            "Queued": group["queue"],
+            "Computing": group["cpu"],
+            "Waiting for a core": group["run_delay"],
+            "For a peer or the store": miss_wait,
+            "For the snapshot": advance,
+            "For threads, locks or the daemon": blocked - miss_wait - advance,
+        }
+        panels = [panel.name for panel in FleetWorkload.panels]
+        yield {
+            "Requests": name,
+            **{activity: 1000 * float(np.mean(values)) for activity, values in times.items()},
+            "After a checkpoint, %": 100 * np.mean(_is_after_checkpoint(recording, group)),
+            "Panels": _describe_most_frequent(group["panel_index"], panels),
+            "Machines": _describe_most_frequent(group["machine_index"], recording.reader_machines),
+        }
+
+
+def describe_completion(recording: Recording) -> Iterator[Row]:
+    """Yield the seconds until half of the machines, 90% and the last have finished each step."""
+    opens = [item for item in recording.list_successes("open") if item["role"] == "reader"]
+    started_at = min(item["started_at"] for item in opens)
+    yield _describe_step(
+        "Open, from the cold start",
+        {recording.machines[item["process"]]: item["ended_at"] - started_at for item in opens},
+    )
+    samples = recording.group_samples("mount_sample")
+    first_fault_at = min((item.started_at for item in recording.faults), default=math.inf)
+    yield _describe_step(
+        "99% of the preload, likewise",
+        {
+            machine: _find_preload_end(samples[machine], first_fault_at) - started_at
+            for machine in recording.reader_machines
+            if any(sample["peers"] for sample in samples[machine])
+        },
+    )
+    for index, phase in enumerate(recording.phases):
+        if phase.is_fault or index == 0:
+            limit = f"{1000 * _get_p99_limit(phase):.0f} ms"
+            name = f"Last {_WINDOW_SECONDS} s with a p99 over {limit}: {phase.label}"
+            yield _describe_step(name, _find_recovery_seconds(recording, phase))
+
+
+def describe_propagation(recording: Recording, phase: Phase) -> Iterator[Row]:
+    """Yield the time from a commit's return until 50%, 90% and all machines have served it."""
+    requests = recording.select_requests(phase.started_at, phase.ended_at + 15)
+    commits = [
+        item for item in recording.commits if phase.started_at <= item["ended_at"] < phase.ended_at
+    ]
+    numbers, delays = [item["commit_number"] for item in commits], []
+    for index in np.unique(requests["machine_index"]):
+        own = requests["machine_index"] == index
+        highest = np.maximum.accumulate(requests["commit_number"][own])
+        ends = np.append((requests["arrival"] + requests["latency"])[own], np.inf)
+        delays.append(ends[np.searchsorted(highest, numbers)] - [c["ended_at"] for c in commits])
+    if not delays:
+        return
+    steps = np.percentile(delays, [50, 90, 100], axis=0, method="inverted_cdf")
+    yield {
+        f"{name}: 50%; 90%; last, s": [compute_percentiles(step, percent)[0] for step in steps]
+        for name, percent in (("Median commit", 50), ("Slowest commit", 100))
+    }
+
+
+def _get_p99_limit(phase: Phase) -> float:
+    return _FAULT_P99_LIMIT_SECONDS if phase.is_fault else P99_LIMIT_SECONDS
+
+
+def _is_after_checkpoint(recording: Recording, requests: Requests) -> Array:
+    pairs = itertools.pairwise(recording.commits)
+    times = [-np.inf, *(a["ended_at"] for a, b in pairs if b["wal_bytes"] <= a["wal_bytes"])]
+    previous = np.array(times)[np.searchsorted(times, requests["arrival"]) - 1]
+    is_after: Array = requests["arrival"] - previous < 1 + _CHECKPOINT_SECONDS
+    return is_after
+
+
+def _describe_most_frequent(indexes: Array, names: list[str]) -> str:
+    shares = np.bincount(indexes.astype(int)) / len(indexes)
+    return ", ".join(f"{names[index]} {shares[index]:.0%}" for index in np.argsort(-shares)[:3])
+
+
+def _describe_step(name: str, seconds: dict[str, float]) -> Row:
+    return {
+        "Step": name,
+        "50%; 90%; last, s": compute_percentiles(list(seconds.values()), 50, 90, 100),
+        "Last machine": max(seconds, key=seconds.__getitem__, default=""),
+    }
+
+
+def _find_preload_end(samples: list[Record], before: float) -> float:
+    progress = [
+        (sample["started_at"], sample["peers"]["preloaded_bytes"])
+        for sample in samples
+        if sample["peers"] and sample["started_at"] < before
+    ]
+    return next((time for time, size in progress if size >= 0.99 * progress[-1][1]), math.nan)
+
+
+def _find_recovery_seconds(recording: Recording, phase: Phase) -> dict[str, float]:
+    """Return the end of each machine's last slow window, from the start of `phase`, or 0."""
+    seconds: dict[str, float] = {}
+    for offset in range(0, math.ceil(phase.ended_at - phase.started_at), _WINDOW_SECONDS):
+        started_at = phase.started_at + offset
+        requests = recording.select_requests(started_at, started_at + _WINDOW_SECONDS)
+        for index in np.unique(requests["machine_index"]):
+            [p99] = compute_percentiles(requests["latency"][requests["machine_index"] == index], 99)
+            machine = recording.reader_machines[index]
+            is_slow = p99 > _get_p99_limit(phase)
+            seconds[machine] = offset + _WINDOW_SECONDS if is_slow else seconds.get(machine, 0)
+    return seconds
