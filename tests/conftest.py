@@ -100,9 +100,9 @@ def repeated_pass():
 
 @pytest.fixture(autouse=True)
 def isolate_environment(request, delete_temporary_data, monkeypatch, tmp_path):
-    """Replaces the user's AWS configuration and cache directory, so traffic stays on loopback."""
+    """Replaces the user's store settings and cache directory, so traffic stays on loopback."""
     for name in list(os.environ):
-        if name.startswith(("AWS_", "AZURE_")):
+        if name.startswith(("AWS_", "AZURE_", "CLOUDSDK_", "GOOGLE_")):
             monkeypatch.delenv(name)
     environment = {
         "AWS_ACCESS_KEY_ID": "unset",
@@ -112,6 +112,9 @@ def isolate_environment(request, delete_temporary_data, monkeypatch, tmp_path):
         "AWS_EC2_METADATA_DISABLED": "true",
         "AWS_CONFIG_FILE": os.devnull,
         "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+        "STORAGE_EMULATOR_HOST": "127.0.0.1:0",
+        "GCE_METADATA_HOST": "127.0.0.1:0",
+        "CLOUDSDK_CONFIG": os.devnull,
         "XDG_CACHE_HOME": str(tmp_path / "default-cache"),
         "PAILFS_PYTHON": sys.executable,
         "PAILFS_TEST_STORE": get_store_kind(request.node),
@@ -131,7 +134,7 @@ def get_repeated_pass(item):
 
 def get_store_kind(item):
     if item.get_closest_marker("emulator_only"):
-        return "emulator"
+        return "gcs" if os.environ.get("PAILFS_TEST_STORE") == "gcs" else "emulator"
     if item.config.getoption("all_passes"):
         return "minio" if get_repeated_pass(item) == "minio" else "emulator"
     return os.environ.get("PAILFS_TEST_STORE", "emulator")

@@ -52,7 +52,7 @@ def expect_refusal(store, url, tmp_path):
 def test_malformed_url(expect_refusal, role):
     for url in (
         "test-bucket/volume",
-        "gs://test-bucket/volume",
+        "ftp://test-bucket/volume",
         "s3://",
         "s3://test-bucket/a/../b",
     ):

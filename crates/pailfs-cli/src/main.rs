@@ -46,8 +46,8 @@ use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL,
 /// by a profile (AWS_PROFILE), or by the role of the container or instance.
 ///
-/// A volume can also be az://container/prefix, with the Azure CLI's AZURE_STORAGE_* variables, or
-/// file:///directory.
+/// A volume can also be gs://bucket/prefix, with Google's Application Default Credentials,
+/// az://container/prefix, with the Azure CLI's AZURE_STORAGE_* variables, or file:///directory.
 #[derive(Parser)]
 #[command(name = "pailfs", version)]
 struct Arguments {

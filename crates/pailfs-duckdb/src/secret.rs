@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 
 use pailfs_client::{DaemonCommand, Error, ErrorKind, Result};
+use pailfs_url::{Scheme, VolumeUrl};
 
 /// Holds the parameters that the statement gave to a provider, for a secret with `REFRESH`.
 const REFRESH_PREFIX: &str = "refresh_info.";
@@ -15,6 +16,8 @@ const NEUTRAL_PARAMETERS: [&str; 5] =
     ["url_style", "url_compatibility_mode", "refresh", "validation", "account_id"];
 const APPLIED_PARAMETERS: [&str; 7] =
     ["key_id", "secret", "session_token", "region", "endpoint", "use_ssl", "profile"];
+/// Google Cloud Storage has no regions in its requests.
+const GCS_PARAMETERS: [&str; 4] = ["bearer_token", "endpoint", "use_ssl", "region"];
 /// The `aws` extension stores this endpoint for a secret that names none.
 const GLOBAL_ENDPOINT: &str = "s3.amazonaws.com";
 
@@ -30,6 +33,20 @@ pub struct Secret {
     pub parameters: BTreeMap<String, String>,
 }
 
+/// Fails if the parameter `name` has an effect, and is not among `applied_names`.
+fn check_parameter(
+    name: &str,
+    value: &str,
+    applied_names: &[&str],
+) -> std::result::Result<(), String> {
+    let is_known = applied_names.contains(&name) || NEUTRAL_PARAMETERS.contains(&name);
+    let default_value = if name == "verify_ssl" { "true" } else { "false" };
+    if !is_known && !value.is_empty() && value != default_value {
+        return Err(format!("pailfs does not support {}", name.to_uppercase()));
+    }
+    Ok(())
+}
+
 impl Secret {
     /// Makes `command` use this secret, or fails with its name.
     pub fn apply_to(&self, command: &mut DaemonCommand) -> Result<()> {
@@ -39,7 +56,11 @@ impl Secret {
         if command.socket.is_some() || profile.is_some_and(|name| !name.is_empty()) {
             return Ok(());
         }
-        self.set_variables(&mut command.environment).map_err(|cause| {
+        let result = match command.url.parse::<VolumeUrl>().map(|url| url.scheme) {
+            Ok(Scheme::Gcs) => self.set_gcs_variables(&mut command.environment),
+            _ => self.set_variables(&mut command.environment),
+        };
+        result.map_err(|cause| {
             let message = format!(
                 "the secret '{}' matches {}, but {cause}; change it, drop it, or narrow its SCOPE",
                 self.name, command.url
@@ -65,11 +86,7 @@ impl Secret {
                 Some(_) if !is_renewed => continue,
                 field => field.unwrap_or(name),
             };
-            let is_known = APPLIED_PARAMETERS.contains(&name) || NEUTRAL_PARAMETERS.contains(&name);
-            let default_value = if name == "verify_ssl" { "true" } else { "false" };
-            if !is_known && !value.is_empty() && value != default_value {
-                return Err(format!("pailfs does not support {}", name.to_uppercase()));
-            }
+            check_parameter(name, value, &APPLIED_PARAMETERS)?;
         }
         let mut set_variable = |name: &str, value: Option<&str>| match value {
             Some(value) => environment.insert(name.into(), value.into()),
@@ -98,6 +115,25 @@ impl Secret {
         Ok(())
     }
 
+    fn set_gcs_variables(&self, environment: &mut Environment) -> std::result::Result<(), String> {
+        if self.provider != "config" || self.get_value("key_id").is_some() {
+            return Err("pailfs takes only a BEARER_TOKEN for gs://, and no HMAC key".into());
+        }
+        for (name, value) in &self.parameters {
+            check_parameter(name, value, &GCS_PARAMETERS)?;
+        }
+        if let Some(token) = self.get_value("bearer_token") {
+            environment.insert("CLOUDSDK_AUTH_ACCESS_TOKEN".into(), token.into());
+        }
+        // A token must not be sent to the default endpoint of another service.
+        if self.get_value("endpoint") != Some(GLOBAL_ENDPOINT)
+            && let Some(endpoint) = self.format_endpoint()
+        {
+            environment.insert("GOOGLE_BASE_URL".into(), endpoint.into());
+        }
+        Ok(())
+    }
+
     fn format_endpoint(&self) -> Option<String> {
         let scheme = if self.get_value("use_ssl") == Some("false") { "http" } else { "https" };
         Some(match (self.get_value("endpoint")?, self.get_value("region")) {
@@ -114,11 +150,15 @@ mod tests {
 
     const CHAIN_KEYS: &str = "key_id=k secret=s session_token=t refresh_info.refresh=auto";
 
-    /// Returns the variables after a secret with `parameters`, or the cause of its refusal.
-    fn apply_secret(provider: &str, parameters: &str) -> String {
+    fn create_secret(provider: &str, parameters: &str) -> Secret {
         let pairs = parameters.split(' ').filter_map(|pair| pair.split_once('='));
         let parameters = pairs.map(|(name, value)| (name.into(), value.into())).collect();
-        let secret = Secret { name: "s".into(), provider: provider.into(), parameters };
+        Secret { name: "s".into(), provider: provider.into(), parameters }
+    }
+
+    /// Returns the variables after a secret with `parameters`, or the cause of its refusal.
+    fn apply_secret(provider: &str, parameters: &str) -> String {
+        let secret = create_secret(provider, parameters);
         let mut environment = Environment::from([("AWS_SESSION_TOKEN".into(), "old".into())]);
         secret.set_variables(&mut environment).err().unwrap_or(format!("{environment:?}"))
     }
@@ -129,6 +169,21 @@ mod tests {
             apply_secret("config", "key_id=k secret=s requester_pays=false"),
             r#"{"AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}"#
         );
+    }
+
+    #[test]
+    fn gcs_takes_a_bearer_token_and_refuses_an_hmac_key() {
+        let apply_gcs_secret = |parameters| {
+            let mut environment = Environment::new();
+            let result = create_secret("config", parameters).set_gcs_variables(&mut environment);
+            result.err().unwrap_or(format!("{environment:?}"))
+        };
+        assert_eq!(
+            apply_gcs_secret("bearer_token=t endpoint=host:1 use_ssl=false url_style=path"),
+            r#"{"CLOUDSDK_AUTH_ACCESS_TOKEN": "t", "GOOGLE_BASE_URL": "http://host:1"}"#
+        );
+        assert_eq!(apply_gcs_secret("endpoint=s3.amazonaws.com"), "{}");
+        assert!(apply_gcs_secret("key_id=k secret=s").contains("no HMAC key"));
     }
 
     #[test]

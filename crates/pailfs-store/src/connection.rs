@@ -1,13 +1,26 @@
 //! Selects and configures the backend of a URL.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::bucket_probe::BucketProbes;
 use crate::url::Scheme;
-use crate::{Backend, Platform, Result, Store, StoreError, VolumeUrl, azure, directory, s3};
+use crate::{Backend, Platform, Result, Store, StoreError, VolumeUrl, azure, directory, gcs, s3};
 
 /// One host name can mean a different server in each container of a network namespace.
 pub(crate) const RESOLVER_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
+
+/// One path names another file in each container, and a rotation can replace the file. So an
+/// existing file is identified by its directory and its name.
+pub(crate) fn identify_file(path: &Path) -> Option<((u64, u64), PathBuf)> {
+    let directory = path.parent().filter(|_| path.exists())?;
+    Some((identify_directory(directory)?, path.file_name()?.into()))
+}
+
+pub(crate) fn identify_directory(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
+}
 
 /// What two processes must have in common to reach the same store with the same rights. The fields
 /// are only to be compared or hashed.
@@ -69,6 +82,7 @@ impl StoreConnection {
                 "the profile {profile:?} applies only to an s3:// URL, and not to {url}"
             ))),
             (Scheme::Azure, None) => azure::connect_container(url),
+            (Scheme::Gcs, None) => gcs::connect_bucket(url).await,
             (Scheme::File, None) => Ok(directory::connect_directory(url)),
         }
     }

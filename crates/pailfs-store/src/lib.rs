@@ -13,6 +13,7 @@ mod conditional;
 mod connection;
 mod directory;
 mod error;
+mod gcs;
 mod health;
 mod histogram;
 mod limiter;

@@ -16,8 +16,8 @@ const MAX_PREFIX_BYTES: usize = 768;
 /// A last segment with one of these extensions names a database file, and not a volume.
 const FILE_EXTENSIONS: [&str; 4] = ["duckdb", "ddb", "db", "wal"];
 
-const SCHEMES: [(&str, Scheme); 3] =
-    [("s3", Scheme::S3), ("az", Scheme::Azure), ("file", Scheme::File)];
+const SCHEMES: [(&str, Scheme); 4] =
+    [("s3", Scheme::S3), ("gs", Scheme::Gcs), ("az", Scheme::Azure), ("file", Scheme::File)];
 
 /// Why a text is no volume URL, or no URL of a new volume. It never quotes credentials.
 #[derive(Debug, thiserror::Error)]
@@ -29,14 +29,16 @@ pub struct UrlError(String);
 pub enum Scheme {
     /// `s3://`.
     S3,
+    /// `gs://`.
+    Gcs,
     /// `az://`.
     Azure,
     /// `file://`.
     File,
 }
 
-/// `s3://bucket/prefix`, `az://container/prefix` or `file:///directory`. A prefix is literal text,
-/// as in the AWS CLI. Only a directory is percent-decoded.
+/// `s3://bucket/prefix`, `gs://bucket/prefix`, `az://container/prefix` or `file:///directory`. A
+/// prefix is literal text, as in the AWS CLI. Only a directory is percent-decoded.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VolumeUrl {
     /// The kind of store.
@@ -116,8 +118,8 @@ impl FromStr for VolumeUrl {
     fn from_str(text: &str) -> Result<Self, UrlError> {
         let invalid = |cause: &str| {
             UrlError(format!(
-                "invalid volume URL: {cause}; expected s3://bucket/prefix, az://container/prefix \
-                 or file:///directory"
+                "invalid volume URL: {cause}; expected s3://bucket/prefix, gs://bucket/prefix, \
+                 az://container/prefix or file:///directory"
             ))
         };
         let text = text.trim_start_matches(|c: char| c.is_whitespace() || is_invisible(c));
@@ -175,7 +177,9 @@ mod tests {
             assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), "s3://b/día 1/x");
         }
         assert_eq!("s3://b".parse::<VolumeUrl>().unwrap().prefix, "");
-        for (text, expected) in [("AZ://c/v/", "az://c/v"), ("file:///d/v/", "file:///d/v")] {
+        for (text, expected) in
+            [("AZ://c/v/", "az://c/v"), ("Gs://b/v/", "gs://b/v"), ("file:///d/v/", "file:///d/v")]
+        {
             assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), expected);
         }
     }
@@ -212,7 +216,7 @@ mod tests {
 
     #[test]
     fn rejects_malformed_urls() {
-        for text in ["", "b/x", "gs://b/x", "s3://", "s3:///x", "s3://k:s@b/x", "s3://b//x"] {
+        for text in ["", "b/x", "ftp://b/x", "s3://", "s3:///x", "s3://k:s@b/x", "s3://b//x"] {
             assert!(text.parse::<VolumeUrl>().is_err(), "{text}");
         }
         for text in ["s3://b/a/../x", "file://d/v", "file:///", "file:///d/../v", "az:///v"] {

@@ -10,13 +10,14 @@ use s3s::Body;
 use s3s::service::S3Service;
 
 use crate::options::Options;
+use crate::request::get_access_key;
 use crate::router::Router;
-use crate::store::{Store, build_s3_service};
+use crate::store::{GcsService, Store, build_s3_service};
 use crate::upstream::Upstream;
 
 /// Executes S3 requests.
 pub enum Backend {
-    Local { store: Arc<Store>, service: S3Service },
+    Local { store: Arc<Store>, service: S3Service, gcs: Option<GcsService> },
     Upstream(Box<Upstream>),
     Router(Router),
 }
@@ -36,7 +37,10 @@ impl Backend {
             store.create_bucket(bucket).with_context(|| format!("cannot create {bucket:?}"))?;
         }
         let service = build_s3_service(store.clone(), &options.access_key, &options.secret_key);
-        Ok(Self::Local { store, service })
+        let gcs = options.gcs.then(|| {
+            GcsService::new(store.clone(), &options.secret_key, options.gcs_mutation_rate)
+        });
+        Ok(Self::Local { store, service, gcs })
     }
 
     /// Returns the local store, or an error in proxy mode.
@@ -53,9 +57,14 @@ impl Backend {
         mut request: Request<Body>,
     ) -> anyhow::Result<Response<Body>> {
         match self {
-            Self::Local { store, service } => {
-                let mut response =
-                    service.call(request).await.map_err(|error| anyhow::anyhow!("{error:?}"))?;
+            Self::Local { store, service, gcs } => {
+                let mut response = match gcs.as_ref().filter(|_| get_access_key(&request).is_none())
+                {
+                    Some(gcs) => gcs.execute_request(request).await?,
+                    None => {
+                        service.call(request).await.map_err(|error| anyhow::anyhow!("{error:?}"))?
+                    }
+                };
                 let date = httpdate::fmt_http_date(store.get_time());
                 response.headers_mut().insert(http::header::DATE, date.try_into()?);
                 Ok(response)

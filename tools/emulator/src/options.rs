@@ -57,6 +57,21 @@ pub struct Options {
     )]
     pub secret_key: String,
 
+    /// Serve the requests that have no AWS signature as Google Cloud Storage. The secret key is the
+    /// access token.
+    #[arg(long, conflicts_with_all = ["upstream", "shards"])]
+    pub gcs: bool,
+
+    /// With --gcs, the writes and deletes a second of one name above which the response is 429. 0 is
+    /// unlimited.
+    #[arg(
+        long,
+        value_name = "RATE",
+        env = "PAILFS_EMULATOR_GCS_MUTATION_RATE",
+        default_value_t = 1
+    )]
+    pub gcs_mutation_rate: u32,
+
     /// How the store evaluates If-Match and If-None-Match on writes.
     #[arg(long, value_enum, default_value_t)]
     pub conditions: ConditionMode,

@@ -7,6 +7,10 @@ use http::{Method, Request};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 
+/// The endpoint of Google Cloud Storage for batches, which count as [`Operation::DeleteObjects`].
+pub const GCS_BATCH_PATH: &str = "/batch/storage/v1";
+pub const GCS_CONDITION_HEADER: &str = "x-goog-if-generation-match";
+
 /// The S3 operation of a request.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub enum Operation {
@@ -37,13 +41,14 @@ impl RequestSummary {
     /// Classifies a path-style request from `client`.
     pub fn new<B>(request: &Request<B>, client: &str) -> Self {
         let path = percent_decode_str(request.uri().path()).decode_utf8_lossy();
-        let key = path.splitn(3, '/').nth(2).unwrap_or_default();
+        let is_batch = request.method() == Method::POST && path == GCS_BATCH_PATH;
+        let key = path.splitn(3, '/').nth(2).filter(|_| !is_batch).unwrap_or_default();
         let query: HashMap<_, _> =
             form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes()).collect();
         let has_upload_id = query.contains_key("uploadId");
         let operation = match (request.method().as_str(), key.is_empty()) {
             ("GET", true) if query.contains_key("list-type") => Operation::ListObjects,
-            ("POST", true) if query.contains_key("delete") => Operation::DeleteObjects,
+            ("POST", true) if is_batch || query.contains_key("delete") => Operation::DeleteObjects,
             (_, true) => Operation::Other,
             ("POST", _) if query.contains_key("uploads") => Operation::CreateMultipartUpload,
             ("POST", _) if has_upload_id => Operation::CompleteMultipartUpload,
@@ -57,7 +62,9 @@ impl RequestSummary {
         };
         let key = query.get("prefix").map_or(key, |prefix| prefix).to_owned();
         let has_header = |name| request.headers().contains_key(name);
-        let is_conditional = has_header(IF_MATCH) || has_header(IF_NONE_MATCH);
+        let is_conditional = [IF_MATCH.as_str(), IF_NONE_MATCH.as_str(), GCS_CONDITION_HEADER]
+            .into_iter()
+            .any(has_header);
         let (client, method) = (client.to_owned(), request.method().clone());
         Self { client, method, operation, key, is_conditional }
     }

@@ -28,6 +28,8 @@ from testkit.store_processes import (
 if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
 
+STORE_KINDS = ("emulator", "minio", "gcs")
+
 
 @dataclass(frozen=True)
 class Usage:
@@ -40,9 +42,9 @@ class Usage:
 class Store(StoreControl):
     """A context manager that runs a store on loopback, with one empty bucket.
 
-    `kind` is "emulator" or "minio", and defaults to PAILFS_TEST_STORE. Data is kept in temporary
-    subdirectories of `data_directories`, which are deleted on exit. The object methods and `s3`
-    bypass the faults and the counters.
+    `kind` is "emulator", "minio" or "gcs", which is the emulator as Google Cloud Storage, and
+    defaults to PAILFS_TEST_STORE. Data is kept in temporary subdirectories of `data_directories`,
+    which are deleted on exit. The object methods and `s3` bypass the faults and the counters.
     """
 
     s3: S3Client
@@ -59,14 +61,16 @@ class Store(StoreControl):
         super().__init__(endpoint="")
         self.bucket = bucket
         self.kind = kind or os.environ.get("PAILFS_TEST_STORE", "emulator")
-        if self.kind not in ("emulator", "minio"):
-            raise ValueError(f"store kind must be 'emulator' or 'minio', got {self.kind!r}")
+        if self.kind not in STORE_KINDS:
+            raise ValueError(f"store kind must be one of {STORE_KINDS}, got {self.kind!r}")
         self._arguments = [
             # A process that outlives its store must not reach a later one that reuses the port.
             f"--listen={generate_loopback_host()}:0",
             f"--latency-ms={latency_ms[0]}-{latency_ms[1]}",
             f"--bandwidth={bandwidth}",
         ]
+        if self.kind == "gcs":
+            self._arguments.append("--gcs")
         self._parent_directories = data_directories or [Path(tempfile.gettempdir())]
         # Endpoints by client name. The key None is the listener that bypasses the faults.
         self._client_endpoints: dict[str | None, str] = {}
@@ -104,8 +108,9 @@ class Store(StoreControl):
         return str(result["endpoint"])
 
     def get_url(self, prefix: str = "volume") -> str:
-        """Returns the s3:// URL of `prefix` in the bucket."""
-        return f"s3://{self.bucket}/{prefix}"
+        """Returns the URL of `prefix` in the bucket."""
+        scheme = "gs" if self.kind == "gcs" else "s3"
+        return f"{scheme}://{self.bucket}/{prefix}"
 
     def get_endpoint(self, client_name: str | None = "default") -> str:
         """Returns the endpoint of `client_name`. That of None bypasses faults and counters."""
@@ -115,7 +120,10 @@ class Store(StoreControl):
             return self._client_endpoints[client_name]
 
     def get_environment(self, client_name: str = "default") -> dict[str, str]:
-        """Returns the AWS_* variables that make a process the client `client_name`."""
+        """Returns the variables that make a process the client `client_name`."""
+        if self.kind == "gcs":
+            endpoint = self.get_endpoint(client_name)
+            return {"GOOGLE_BASE_URL": endpoint, "CLOUDSDK_AUTH_ACCESS_TOKEN": SECRET_KEY}
         return {
             "AWS_ACCESS_KEY_ID": ACCESS_KEY,
             "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
@@ -153,7 +161,7 @@ class Store(StoreControl):
 
     def get_usage(self, prefix: str = "") -> Usage:
         """Returns the number and total size of the objects under `prefix`."""
-        if self.kind == "emulator":
+        if self.kind != "minio":
             return Usage(**self.send_command("get_usage", bucket=self.bucket, prefix=prefix))
         sizes = self.list_objects(prefix).values()
         return Usage(len(sizes), sum(sizes))

@@ -29,7 +29,7 @@ type VolumeKey = u128;
 type SharedIdentity = Arc<OnceLock<WriterIdentity>>;
 
 /// The variables that can select another store for one URL. A profile can name an endpoint.
-const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 8] = [
+const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 10] = [
     pailfs_client::protocol::PROFILE_VARIABLE.as_bytes(),
     b"AWS_ENDPOINT_URL",
     b"AWS_PROFILE",
@@ -38,6 +38,8 @@ const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 8] = [
     b"AZURE_STORAGE_ACCOUNT",
     b"AZURE_STORAGE_CONNECTION_STRING",
     b"AZURE_STORAGE_SERVICE_ENDPOINT",
+    b"GOOGLE_BASE_URL",
+    b"STORAGE_EMULATOR_HOST",
 ];
 
 static VOLUMES: Mutex<BTreeMap<VolumeKey, VolumeRecord>> = Mutex::new(BTreeMap::new());

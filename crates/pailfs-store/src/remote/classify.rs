@@ -41,7 +41,9 @@ pub(crate) fn classify_error(
         return classify_status(url, key, status.as_u16(), code);
     }
     let cause = chain.last().map_or_else(String::new, ToString::to_string);
-    if let Some((status, code)) = parse_delete_error(&cause) {
+    if let Some((status, code)) =
+        parse_gcs_delete_error(&cause, url, key).or_else(|| parse_delete_error(&cause))
+    {
         return classify_status(url, key, status, code);
     }
     if cause.starts_with("Received redirect") {
@@ -63,6 +65,22 @@ fn parse_delete_error(message: &str) -> Option<(u16, &str)> {
     Some((code.parse().ok()?, if code == "500" { "" } else { reason }))
 }
 
+/// Like [`parse_delete_error`], for Google Cloud Storage, whose message has the status and no code.
+fn parse_gcs_delete_error(
+    message: &str,
+    url: &VolumeUrl,
+    key: &str,
+) -> Option<(u16, &'static str)> {
+    let result = message.strip_prefix(&format!("Bulk delete failed for {}{key}: ", url.prefix))?;
+    let status = result.split(' ').next()?.parse().ok()?;
+    let code = match status {
+        403 if result.contains("retention policy") => "RetentionPolicyNotMet",
+        503 => "ServiceUnavailable",
+        _ => "",
+    };
+    Some((status, code))
+}
+
 /// Returns the cause of a refusal that is due to the request or to the state of its object.
 fn find_permanent_cause(status: u16, code: &str) -> Option<&'static str> {
     let has_part = |part| code.to_lowercase().contains(part);
@@ -73,7 +91,13 @@ fn find_permanent_cause(status: u16, code: &str) -> Option<&'static str> {
         (409, _) => PERMANENT_CONFLICT_PARTS.into_iter().any(has_part),
         // These are the results of Object Lock for one key of a bulk delete.
         (200, "InvalidRequest" | "MethodNotAllowed") => true,
-        (_, code) => matches!(code, "InvalidObjectState" | "ObjectLocked"),
+        (_, code) => matches!(
+            code,
+            "InvalidObjectState"
+                | "ObjectLocked"
+                | "RetentionPolicyNotMet"
+                | "ObjectUnderActiveHold"
+        ),
     };
     is_locked.then_some("the object or its bucket is immutable, archived or disabled")
 }
@@ -132,7 +156,8 @@ pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &st
             ))
         }
         (200 | 404 | 408 | 500.., _)
-        | (_, "RequestTimeout" | "IncompleteBody" | "BadDigest" | "XAmzContentSHA256Mismatch") => {
+        | (_, "RequestTimeout" | "IncompleteBody")
+        | (_, "BadDigest" | "CrcMismatch" | "XAmzContentSHA256Mismatch") => {
             StoreError::Unreachable(reply)
         }
         _ => StoreError::Rejected(format!("the store rejected a request ({reply})")),

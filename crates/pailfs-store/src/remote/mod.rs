@@ -4,6 +4,7 @@ pub(crate) mod body;
 mod classify;
 mod connector;
 pub(crate) mod contained_panic;
+pub(crate) mod credential_cache;
 mod endpoint;
 mod resolver;
 mod transport;
@@ -29,13 +30,23 @@ pub(crate) use connector::{CaBundle, describe_route};
 pub(crate) use endpoint::parse_endpoint;
 pub(crate) use transport::Transport;
 
-/// What differs between S3 and Azure.
+/// What differs between the stores.
 #[async_trait]
 pub(crate) trait RemoteClient: Send + Sync + 'static {
     fn get_objects(&self) -> &dyn ObjectStore;
 
     /// Returns the store's URL, for error messages.
     fn get_endpoint(&self) -> &str;
+
+    /// Returns the revision of an object whose reply has the entity tag `etag` and `version`.
+    fn build_etag(&self, etag: String, _version: Option<String>) -> Result<ETag> {
+        Ok(ETag(etag))
+    }
+
+    /// The inverse of [`Self::build_etag`].
+    fn split_etag(&self, etag: &ETag) -> UpdateVersion {
+        UpdateVersion { e_tag: Some(etag.0.clone()), version: None }
+    }
 
     /// Like [`Backend::list`], in the volume at `url`.
     async fn list_page(
@@ -81,10 +92,12 @@ impl RemoteBackend {
     fn create_error_classifier(&self, key: &str) -> impl Fn(object_store::Error) -> StoreError {
         move |error| classify_error(self.client.get_endpoint(), &self.url, key, &error)
     }
-}
 
-fn require_etag(etag: Option<String>) -> Result<ETag> {
-    etag.map(ETag).ok_or_else(|| StoreError::Unsupported("its replies have no ETag".into()))
+    fn require_etag(&self, etag: Option<String>, version: Option<String>) -> Result<ETag> {
+        let etag =
+            etag.ok_or_else(|| StoreError::Unsupported("its replies have no ETag".into()))?;
+        self.client.build_etag(etag, version)
+    }
 }
 
 #[async_trait]
@@ -97,7 +110,7 @@ impl Backend for RemoteBackend {
     ) -> Result<Object> {
         let options = GetOptions {
             range: range.map(Into::into),
-            if_none_match: known_etag.map(|etag| etag.0.clone()),
+            if_none_match: known_etag.and_then(|etag| self.client.split_etag(etag).e_tag),
             ..GetOptions::default()
         };
         let path = self.build_path(key)?;
@@ -107,7 +120,7 @@ impl Backend for RemoteBackend {
             .get_opts(&path, options)
             .await
             .map_err(self.create_error_classifier(key))?;
-        let etag = require_etag(reply.meta.e_tag.clone())?;
+        let etag = self.require_etag(reply.meta.e_tag.clone(), reply.meta.version.clone())?;
         let modified_at = reply.meta.last_modified.into();
         let body = reply.bytes().await.map_err(self.create_error_classifier(key))?;
         Ok(Object { body, etag, modified_at })
@@ -117,13 +130,12 @@ impl Backend for RemoteBackend {
         let mode = match condition {
             Condition::Always => PutMode::Overwrite,
             Condition::IfAbsent => PutMode::Create,
-            Condition::IfMatch(ETag(etag)) => {
-                let etag = if self.omits_etag_quotes.load(Relaxed) {
-                    etag.trim_matches('"')
-                } else {
-                    etag
-                };
-                PutMode::Update(UpdateVersion { e_tag: Some(etag.into()), version: None })
+            Condition::IfMatch(etag) => {
+                let mut revision = self.client.split_etag(etag);
+                if self.omits_etag_quotes.load(Relaxed) {
+                    revision.e_tag = revision.e_tag.map(|tag| tag.trim_matches('"').into());
+                }
+                PutMode::Update(revision)
             }
         };
         let reply = self
@@ -132,7 +144,7 @@ impl Backend for RemoteBackend {
             .put_opts(&self.build_path(key)?, body.into(), mode.into())
             .await;
         match reply.map_err(self.create_error_classifier(key)) {
-            Ok(reply) => require_etag(reply.e_tag),
+            Ok(reply) => self.require_etag(reply.e_tag, reply.version),
             // S3 answers If-Match on a missing key with 404.
             Err(StoreError::NotFound(key)) => Err(StoreError::PreconditionFailed(key)),
             Err(error) => Err(error),
@@ -149,7 +161,7 @@ impl Backend for RemoteBackend {
         })?;
         // The reply has a result for each key, in the order of the request.
         for (key, result) in keys.iter().zip(results) {
-            // Azure reports a missing key inside a successful reply.
+            // Azure and Google Cloud Storage report a missing key inside a successful reply.
             if matches!(&result, Err(error @ object_store::Error::NotFound { .. })
                 if !classify::has_error_status(error))
             {

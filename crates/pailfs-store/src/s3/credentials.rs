@@ -1,11 +1,8 @@
-//! Credentials from the AWS SDK's default provider chain, reloaded by a background task.
-//!
-//! A request never waits for a provider, and always uses the last credentials that were loaded:
-//! only the store can tell whether they have expired.
+//! Credentials from the AWS SDK's default provider chain.
 
 use std::error::Error;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use aws_config::default_provider::credentials::DefaultCredentialsChain;
 use aws_config::environment::EnvironmentVariableCredentialsProvider;
@@ -18,77 +15,26 @@ use aws_smithy_http_client::proxy::ProxyConfig;
 use aws_smithy_http_client::tls::rustls_provider::CryptoMode;
 use aws_smithy_http_client::tls::{Provider, TlsContext, TrustStore};
 use aws_smithy_http_client::{Builder, Connector};
-use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::timeout;
 
 use super::clock::SigningClock;
 use super::settings::Settings;
+use crate::remote::credential_cache::{CredentialSource, LOAD_TIMEOUT};
 use crate::{Result, StoreError};
 
-const LOAD_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(2);
-/// Limits the effect of a wrong clock on the reload of expiring credentials.
-const MAX_RELOAD_INTERVAL: Duration = Duration::from_secs(30 * 60);
-
-pub(super) struct CredentialCache {
-    state: Arc<State>,
-    _reload_task: AbortOnDropHandle<()>,
+pub(super) struct ProviderChain {
+    pub settings: Settings,
+    pub clock: Arc<SigningClock>,
 }
 
-struct State {
-    current: Mutex<Credentials>,
-    rejection: Notify,
-}
-
-impl CredentialCache {
-    /// Loads the credentials, and keeps reloading them until the cache is dropped.
-    pub async fn load(settings: Settings, clock: Arc<SigningClock>) -> Result<Self> {
-        let current = Mutex::new(load_credentials(&settings).await?);
-        let state = Arc::new(State { current, rejection: Notify::new() });
-        let task = tokio::spawn(reload_credentials(state.clone(), settings, clock));
-        Ok(Self { state, _reload_task: AbortOnDropHandle::new(task) })
+impl CredentialSource<Credentials> for ProviderChain {
+    async fn load_credentials(&self) -> Result<Credentials> {
+        load_credentials(&self.settings).await
     }
 
-    pub fn get_credentials(&self) -> Credentials {
-        self.state.current.lock().clone()
+    fn get_remaining_lifetime(&self, credentials: &Credentials) -> Option<Duration> {
+        Some(credentials.expiry()?.duration_since(self.clock.get_time()).unwrap_or_default())
     }
-
-    /// Schedules a reload, because the store refused the credentials.
-    pub fn report_rejection(&self) {
-        self.state.rejection.notify_one();
-    }
-}
-
-async fn reload_credentials(state: Arc<State>, settings: Settings, clock: Arc<SigningClock>) {
-    let mut previous_error = None;
-    loop {
-        sleep(MIN_RELOAD_INTERVAL).await;
-        let expiry = state.current.lock().expiry();
-        let delay = compute_reload_delay(expiry, clock.get_time());
-        timeout(delay, state.rejection.notified()).await.ok();
-        match load_credentials(&settings).await {
-            Ok(credentials) => {
-                *state.current.lock() = credentials;
-                previous_error = None;
-            }
-            Err(error) => {
-                let message = Some(error.to_string());
-                if message != previous_error {
-                    tracing::warn!(%error, "cannot refresh the credentials");
-                }
-                previous_error = message;
-            }
-        }
-    }
-}
-
-/// Returns half of the remaining lifetime, so that a provider outage leaves several attempts.
-fn compute_reload_delay(expiry: Option<SystemTime>, now: SystemTime) -> Duration {
-    expiry.map_or(Duration::MAX, |expiry| {
-        (expiry.duration_since(now).unwrap_or_default() / 2).min(MAX_RELOAD_INTERVAL)
-    })
 }
 
 /// Gives the requests to STS and SSO the region, the endpoint variants and the certificates of S3.

@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use std::env;
 use std::ffi::OsString;
 use std::iter::successors;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf, absolute};
 
 use super::settings::Settings;
-use crate::connection::RESOLVER_FILES;
+use crate::connection::{RESOLVER_FILES, identify_directory, identify_file};
 
 /// These differ between the processes of one job, and select no principal.
 const PER_PROCESS_VARIABLES: [&str; 7] = [
@@ -75,15 +74,4 @@ fn has_credential_process(Settings { profiles, .. }: &Settings) -> bool {
         // A profile can be its own source.
         .take(profiles.profiles().count())
         .any(|profile| profile.get("credential_process").is_some())
-}
-
-/// One path names another file in each container, and a rotation can replace the file. So an
-/// existing file is identified by its directory and its name.
-fn identify_file(path: &Path) -> Option<((u64, u64), PathBuf)> {
-    let directory = path.parent().filter(|_| path.exists())?;
-    Some((identify_directory(directory)?, path.file_name()?.into()))
-}
-
-fn identify_directory(path: &Path) -> Option<(u64, u64)> {
-    path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
 }

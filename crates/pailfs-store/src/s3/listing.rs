@@ -1,16 +1,17 @@
-//! ListObjectsV2, with strict parsing.
+//! ListObjectsV2 of S3 and of Google Cloud Storage, with strict parsing.
 //!
 //! A lease that is missing from a listing protects nothing, so a reply counts only if it states
 //! whether it is complete. `object_store` takes any XML document for an empty, complete listing,
 //! and fails a whole page for one key that is not a valid path, such as `a//b`.
 
 use chrono::{DateTime, Utc};
-use object_store::client::{HttpRequest, HttpRequestBody};
+use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
 use serde::Deserialize;
 use url::form_urlencoded;
 
-use super::Client;
+use crate::gcs::revision;
 use crate::remote::{classify_error, classify_status, parse_element};
+use crate::url::Scheme;
 use crate::{ETag, ListCursor, ListPage, ObjectInfo, Result, StoreError, VolumeUrl};
 
 #[derive(Deserialize)]
@@ -29,10 +30,12 @@ struct Entry {
     size: u64,
     last_modified: DateTime<Utc>,
     e_tag: Option<String>,
+    generation: Option<String>,
 }
 
-pub(super) async fn list_page(
-    client: &Client,
+pub(crate) async fn list_page(
+    http: &HttpClient,
+    endpoint: &str,
     url: &VolumeUrl,
     prefix: &str,
     cursor: Option<&ListCursor>,
@@ -43,23 +46,19 @@ pub(super) async fn list_page(
         .append_pair("prefix", &format!("{}{prefix}", url.prefix))
         .finish();
     let mut request = HttpRequest::new(HttpRequestBody::empty());
-    *request.uri_mut() = format!("{}/{}?{query}", client.endpoint, url.bucket)
+    *request.uri_mut() = format!("{endpoint}/{}?{query}", url.bucket)
         .parse()
-        .map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?;
-    let reply = client.http.execute(request).await;
+        .map_err(|error| classify_error(endpoint, url, prefix, &error))?;
+    let reply = http.execute(request).await;
     let (parts, body) =
-        reply.map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?.into_parts();
-    let body = body
-        .bytes()
-        .await
-        .map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?;
+        reply.map_err(|error| classify_error(endpoint, url, prefix, &error))?.into_parts();
+    let body = body.bytes().await.map_err(|error| classify_error(endpoint, url, prefix, &error))?;
     let body = String::from_utf8_lossy(&body);
     if !parts.status.is_success() {
         return Err(match parse_element(&body, "Code") {
             "NoSuchKey" => StoreError::Rejected(format!(
-                "the store interpreted ListObjectsV2 as GetObject: the endpoint {} must not \
-                 include the bucket name",
-                client.endpoint
+                "the store interpreted ListObjectsV2 as GetObject: the endpoint {endpoint} must not \
+                 include the bucket name"
             )),
             code => classify_status(url, prefix, parts.status.as_u16(), code),
         });
@@ -78,14 +77,19 @@ fn parse_page(url: &VolumeUrl, body: &str) -> std::result::Result<ListPage, &'st
         _ => return Err("it is truncated and has no continuation token"),
     };
     let mut objects = Vec::new();
-    for Entry { key, size, last_modified, e_tag } in listing.contents {
+    for Entry { key, size, last_modified, e_tag, generation } in listing.contents {
         let key = key.strip_prefix(&url.prefix).ok_or("a key is outside the requested prefix")?;
         // Consoles create an empty object, whose key ends with a slash, for each directory.
         if size > 0 || !(key.is_empty() || key.ends_with('/')) {
             objects.push(ObjectInfo {
                 key: key.into(),
                 size,
-                etag: e_tag.map(ETag),
+                etag: match url.scheme {
+                    Scheme::Gcs => {
+                        e_tag.and_then(|tag| revision::build_etag(&tag, generation.as_deref()))
+                    }
+                    _ => e_tag.map(ETag),
+                },
                 modified_at: last_modified.into(),
             });
         }

@@ -5,7 +5,7 @@ mod credentials;
 mod endpoint;
 mod identity;
 mod key_source;
-mod listing;
+pub(crate) mod listing;
 mod settings;
 mod signing;
 
@@ -77,6 +77,6 @@ impl RemoteClient for Client {
         prefix: &str,
         cursor: Option<&ListCursor>,
     ) -> Result<ListPage> {
-        listing::list_page(self, url, prefix, cursor).await
+        listing::list_page(&self.http, &self.endpoint, url, prefix, cursor).await
     }
 }

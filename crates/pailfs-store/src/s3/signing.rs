@@ -23,9 +23,10 @@ use object_store::client::{
 use parking_lot::Mutex;
 
 use super::clock::SigningClock;
-use super::credentials::CredentialCache;
+use super::credentials::ProviderChain;
 use super::endpoint::{Addressing, parse_region};
 use super::settings::Settings;
+use crate::remote::credential_cache::CredentialCache;
 use crate::remote::parse_element;
 use crate::{Result, StoreError};
 
@@ -44,12 +45,13 @@ pub(super) struct SigningService {
     region: Mutex<Region>,
     signs_body: bool,
     clock: Arc<SigningClock>,
-    credentials: CredentialCache,
+    credentials: CredentialCache<Credentials>,
 }
 
 impl SigningService {
     pub async fn new(transport: HttpClient, settings: &Settings, bucket: &str) -> Result<Self> {
         let clock = Arc::new(SigningClock::default());
+        let providers = ProviderChain { settings: settings.clone(), clock: clock.clone() };
         Ok(Self {
             transport,
             bucket: bucket.to_owned(),
@@ -57,7 +59,7 @@ impl SigningService {
             request_prefix: format!("{}/{bucket}", settings.format_endpoint()),
             region: Mutex::new(settings.region.clone()),
             signs_body: !settings.sends_checksum,
-            credentials: CredentialCache::load(settings.clone(), clock.clone()).await?,
+            credentials: CredentialCache::load(providers).await?,
             clock,
         })
     }

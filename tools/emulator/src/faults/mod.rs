@@ -6,7 +6,7 @@
 mod body;
 pub mod network;
 mod random;
-mod rate_limits;
+pub mod rate_limits;
 mod realistic;
 pub mod rules;
 

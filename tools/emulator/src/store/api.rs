@@ -73,12 +73,16 @@ impl S3 for Api {
             key: input.key,
             size: body.size,
             etag: etag.clone(),
+            generation: 0,
             last_modified: self.store.get_time(),
             content_type: input.content_type,
             user_metadata: input.metadata,
         };
-        let condition =
-            WriteCondition { if_match: input.if_match, if_none_match: input.if_none_match };
+        let condition = WriteCondition {
+            if_match: input.if_match,
+            if_none_match: input.if_none_match,
+            if_generation_match: None,
+        };
         run_blocking(&self.store, move |store| {
             store.commit_object(body.file, metadata, &condition)
         })
@@ -179,6 +183,7 @@ impl S3 for Api {
             key: input.key.clone(),
             size: 0,
             etag: String::new(),
+            generation: 0,
             last_modified: self.store.get_time(),
             content_type: input.content_type,
             user_metadata: input.metadata,
@@ -207,8 +212,11 @@ impl S3 for Api {
         let input = request.input;
         let upload = self.uploads.get_upload(&input.upload_id, &input.bucket, &input.key)?;
         let parts = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
-        let condition =
-            WriteCondition { if_match: input.if_match, if_none_match: input.if_none_match };
+        let condition = WriteCondition {
+            if_match: input.if_match,
+            if_none_match: input.if_none_match,
+            if_generation_match: None,
+        };
         let etag =
             run_blocking(&self.store, move |store| upload.commit_parts(store, &parts, &condition))
                 .await?;

@@ -27,6 +27,9 @@ pub struct ObjectMetadata {
     pub key: String,
     pub size: u64,
     pub etag: String,
+    /// Differs for each write. [`super::Store`] sets it.
+    #[serde(default)]
+    pub generation: i64,
     pub last_modified: SystemTime,
     pub content_type: Option<String>,
     pub user_metadata: Option<HashMap<String, String>>,

@@ -77,7 +77,7 @@ pub fn list_objects(store: &Store, input: ListObjectsV2Input) -> S3Result<ListOb
     })
 }
 
-fn decode_token(token: &str) -> S3Result<String> {
+pub(super) fn decode_token(token: &str) -> S3Result<String> {
     let key = hex::decode(token).ok().and_then(|bytes| String::from_utf8(bytes).ok());
     key.ok_or_else(|| s3_error!(InvalidArgument, "The continuation token provided is incorrect"))
 }

@@ -5,6 +5,7 @@
 
 mod api;
 mod disk;
+mod gcs;
 mod listing;
 mod multipart;
 mod transfer;
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicI64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
@@ -26,6 +27,7 @@ use tempfile::NamedTempFile;
 pub use self::api::build_s3_service;
 pub use self::disk::hash_key;
 use self::disk::{Disk, ObjectMetadata};
+pub use self::gcs::GcsService;
 
 const KEY_LOCK_COUNT: usize = 4096;
 /// The time between the check and the write in [`ConditionMode::NonAtomic`].
@@ -48,9 +50,12 @@ pub enum ConditionMode {
 }
 
 /// The conditional headers of a write.
+#[derive(Default)]
 struct WriteCondition {
     if_match: Option<ETagCondition>,
     if_none_match: Option<ETagCondition>,
+    /// 0 means that the key is missing.
+    if_generation_match: Option<i64>,
 }
 
 /// The objects under a prefix.
@@ -69,6 +74,8 @@ pub struct Store {
     key_locks: Vec<Mutex<()>>,
     condition_mode: Mutex<ConditionMode>,
     clock_offset_seconds: AtomicI32,
+    /// Starts at the time in microseconds, so that no generation repeats after a restart.
+    next_generation: AtomicI64,
 }
 
 impl Store {
@@ -91,6 +98,7 @@ impl Store {
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
             condition_mode: Mutex::default(),
             clock_offset_seconds: AtomicI32::new(0),
+            next_generation: AtomicI64::new(UNIX_EPOCH.elapsed()?.as_micros().try_into()?),
         })
     }
 
@@ -157,18 +165,20 @@ impl Store {
         Ok((metadata, file))
     }
 
-    /// Publishes the body in `file` if `condition` holds.
+    /// Publishes the body in `file` if `condition` holds, and returns its generation.
     fn commit_object(
         &self,
         file: NamedTempFile,
-        metadata: ObjectMetadata,
+        mut metadata: ObjectMetadata,
         condition: &WriteCondition,
-    ) -> S3Result<()> {
+    ) -> S3Result<i64> {
         let index = self.get_index(&metadata.bucket)?;
         let mode = *self.condition_mode.lock();
         let mut guard = self.lock_key(&metadata.bucket, &metadata.key);
         match mode {
-            ConditionMode::RejectIfMatch if condition.if_match.is_some() => {
+            ConditionMode::RejectIfMatch
+                if condition.if_match.is_some() || condition.if_generation_match > Some(0) =>
+            {
                 return Err(s3_error!(PreconditionFailed));
             }
             ConditionMode::Atomic | ConditionMode::RejectIfMatch => {
@@ -180,13 +190,19 @@ impl Store {
                 MutexGuard::unlocked(&mut guard, || std::thread::sleep(RACE_WINDOW));
             }
         }
+        let generation = self.next_generation.fetch_add(1, Ordering::Relaxed);
+        metadata.generation = generation;
         self.disk.publish_object(file, &metadata).map_err(convert_io_error)?;
         index.write().insert(metadata.key.clone(), Arc::new(metadata));
-        Ok(())
+        Ok(generation)
     }
 
     fn check_condition(&self, target: &ObjectMetadata, condition: &WriteCondition) -> S3Result<()> {
         let current = self.get_metadata(&target.bucket, &target.key);
+        let generation = current.as_ref().map_or(0, |object| object.generation);
+        if condition.if_generation_match.is_some_and(|expected| expected != generation) {
+            return Err(build_precondition_error());
+        }
         match &condition.if_none_match {
             Some(ETagCondition::ETag(_)) => {
                 return Err(s3_error!(NotImplemented, "If-None-Match on a write must be *"));
