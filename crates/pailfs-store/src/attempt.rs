@@ -71,8 +71,7 @@ impl Attempt<'_> {
         let mut requests = Requests::new();
         requests
             .add_request(Transfer::new(self.progress, self.needs_new_connection), start_request);
-        let mut hedge_delay = (health.get_latency(self.call.is_write) * 5 / 2).max(MIN_HEDGE_DELAY)
-            + Duration::from_secs_f64(self.call.expected_bytes as f64 / FAST_BYTES_PER_SECOND);
+        let mut hedge_delay = self.compute_first_hedge_delay();
         // When any request last transferred a byte, and when one last exceeded `max_offset`.
         let (mut progressed_at, mut advanced_at) = (requests.last_sent_at, requests.last_sent_at);
         let (mut max_offset, mut was_paused) = (self.progress.max_offset.load(Relaxed), false);
@@ -128,6 +127,15 @@ impl Attempt<'_> {
             let timeout_at = progressed_at + self.timeout;
             wait = if hedge_at > now { hedge_at.min(timeout_at) } else { timeout_at } - now;
         }
+    }
+
+    fn compute_first_hedge_delay(&self) -> Duration {
+        let (Executor { health, key_pacer, .. }, call) = (self.executor, self.call);
+        // An earlier duplicate of a paced write would be refused, or would get the original refused.
+        let interval = if call.is_write { key_pacer.get_interval() } else { Duration::ZERO };
+        (health.get_latency(call.is_write) * 5 / 2).max(MIN_HEDGE_DELAY)
+            + Duration::from_secs_f64(call.expected_bytes as f64 / FAST_BYTES_PER_SECOND)
+            + interval
     }
 
     fn record_success<T>(
@@ -214,6 +222,7 @@ mod tests {
             is_page: false,
             expected_bytes: BODY_BYTES,
             has_exact_size: true,
+            written: Default::default(),
         };
         let send = || async {
             let segment_bytes = rates[request_count.fetch_add(1, Relaxed)] / 100;

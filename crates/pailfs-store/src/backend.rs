@@ -106,6 +106,11 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether the store is known to admit only one write a second to a key.
+    fn limits_key_writes(&self) -> bool {
+        false
+    }
+
     /// Sets whether `If-Match` omits the ETag's quotation marks, as Ceph 16 requires.
     fn set_omits_etag_quotes(&self, _omits_quotes: bool) {}
 

@@ -4,9 +4,14 @@
 //! reply was lost. The same bytes are therefore resent until the store gives a definite answer,
 //! and every 412 is settled by reading the object. This relies on two things from the caller: no
 //! other write has the same body, and a replaced body never comes back.
+//!
+//! A refusal for the key's write rate is settled by a read too. A process that writes the key each second
+//! takes every admitted write, so the repeats of another would never get their 412.
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
+use crate::retry::MIN_THROTTLING_TIMEOUT;
 use crate::{Condition, ETag, Object, Result, Store, StoreError};
 
 /// How often a 412 may contradict the following read before the store is considered faulty.
@@ -32,22 +37,32 @@ impl Condition {
 impl Store {
     /// Writes `body` if `condition` holds. After an error, the write may still land.
     pub async fn put_if(&self, key: &str, body: Bytes, condition: Condition) -> Result<PutOutcome> {
-        for index in 0..MAX_CONTRADICTIONS {
-            // A command that opens no writer has not probed how the store needs its ETags.
-            if index == MAX_CONTRADICTIONS / 2 {
-                self.probe_conditional_writes().await?;
-            }
-            match self.write(key, &body, &condition).await {
-                Err(StoreError::PreconditionFailed(_)) => {}
+        let (mut contradiction_count, mut first_refused_at) = (0, None);
+        while contradiction_count < MAX_CONTRADICTIONS {
+            let error = match self.write_unless_contended(key, &body, &condition).await {
+                Err(error @ StoreError::PreconditionFailed(_)) => error,
+                Err(error) if error.is_key_refusal() => error,
                 result => return result.map(PutOutcome::Applied),
-            }
+            };
             match (self.get(key).await?, &condition) {
                 (Some(current), _) if current.body == body => {
                     return Ok(PutOutcome::Applied(current.etag));
                 }
                 (Some(current), Condition::IfMatch(etag)) if current.etag == *etag => {}
-                (None, Condition::IfAbsent) => {}
+                (None, Condition::IfAbsent) | (_, Condition::Always) => {}
                 (current, _) => return Ok(PutOutcome::Superseded(current)),
+            }
+            if error.is_key_refusal() {
+                let timeout = self.policy.timeout.max(MIN_THROTTLING_TIMEOUT);
+                if first_refused_at.get_or_insert_with(Instant::now).elapsed() >= timeout {
+                    return Err(error);
+                }
+                continue;
+            }
+            contradiction_count += 1;
+            // A command that opens no writer has not probed how the store needs its ETags.
+            if contradiction_count == MAX_CONTRADICTIONS / 2 {
+                self.probe_conditional_writes().await?;
             }
         }
         Err(StoreError::Unsupported(format!("it rejects writes to {key} whose condition is true")))

@@ -41,7 +41,20 @@ pub(crate) const AMBIGUOUS_REPLY_SUFFIX: &str = ", or is down behind a proxy";
 /// Ends the message of a refusal that every repeat of the request would get too.
 pub(crate) const PERMANENT_REFUSAL_SUFFIX: &str = "; a retry cannot succeed";
 
+/// Ends the message of a throttling reply that names the write rate of its key.
+const KEY_REFUSAL_SUFFIX: &str = ", which admits one write a second";
+
 impl StoreError {
+    /// Returns the error for a `reply` that refuses a write because its key has just been written.
+    pub fn from_key_refusal(reply: &str) -> Self {
+        Self::Throttled(format!("{reply}{KEY_REFUSAL_SUFFIX}"))
+    }
+
+    /// Whether the store has throttled only the writes of one key, and has capacity for others.
+    pub fn is_key_refusal(&self) -> bool {
+        matches!(self, Self::Throttled(cause) if cause.ends_with(KEY_REFUSAL_SUFFIX))
+    }
+
     /// Whether the refusal is due to the request or its object, and not to the credentials.
     pub(crate) fn is_permanent_refusal(&self) -> bool {
         matches!(self, Self::Rejected(cause) if cause.ends_with(PERMANENT_REFUSAL_SUFFIX))

@@ -16,6 +16,7 @@ mod error;
 mod gcs;
 mod health;
 mod histogram;
+mod key_pacer;
 mod limiter;
 mod platform;
 mod priority;

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,6 +20,8 @@ pub const PROBE_PREFIX: &str = "probes/";
 /// The number of races for each of the two conditions.
 const RACE_COUNT: usize = 3;
 const RACER_COUNT: usize = 8;
+/// The racers of a store that limits the writes of a key take a second each.
+const PACED_RACER_COUNT: usize = 2;
 /// Some stores check the condition and then receive the body, so a larger body widens the race.
 const RACER_BODY_BYTES: usize = 16 << 10;
 /// The time between two writes that a limit of one write a second to a key admits.
@@ -114,21 +117,21 @@ impl Store {
     /// Races conditional writes, and fails unless exactly one of them wins.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         // Each race has its own key, since some stores accept only one write a second to a key.
-        let mut keys: Vec<String> =
-            (0..2 * RACE_COUNT).map(|_| self.generate_probe_key()).collect();
+        let mut keys = Vec::new();
         let store = self.with_opening_policy();
         let throttling = CancellationToken::new();
         let has_ended = CancellationToken::new();
         let run_races = async {
             let _guard = has_ended.clone().drop_guard();
-            let race_creations = |key| store.race_creations(key, RACER_COUNT, &throttling);
-            let race_replacements = |key| store.race_replacements(key, &throttling);
-            let (creations, replacements) = join(
-                join_all(keys[..RACE_COUNT].iter().map(String::as_str).map(race_creations)),
-                join_all(keys[RACE_COUNT..].iter().map(String::as_str).map(race_replacements)),
-            )
-            .await;
-            creations.into_iter().map(|result| result.map(drop)).chain(replacements).collect()
+            tokio::select! {
+                biased;
+                () = self.executor.key_pacer.wait_until_enabled() => throttling.cancel(),
+                result = store.run_races(&mut keys, RACE_COUNT, RACER_COUNT, &throttling) => {
+                    return result;
+                }
+            }
+            // Paced racers do not overlap. They test the conditions, and the spaced races their atomicity.
+            store.run_races(&mut keys, 1, PACED_RACER_COUNT, &throttling).await
         };
         let mut spaced_keys = Vec::new();
         let run_spaced_races = async {
@@ -145,8 +148,8 @@ impl Store {
             .await;
             creation.and(replacement)
         };
-        // Inline, this future would exceed the compiler's depth limit in its callers.
-        let races = Box::pin(join(run_races, run_spaced_races));
+        // With its own type, this future would exceed the compiler's depth limit in its callers.
+        let races = join(run_races, run_spaced_races).boxed();
         let (result, spaced_result): (Result<()>, _) = races.await;
         keys.append(&mut spaced_keys);
         self.start_probe_delete(keys);
@@ -176,6 +179,27 @@ impl Store {
         Ok(true)
     }
 
+    /// Runs `race_count` races for each of the two conditions, and appends their keys to `keys`.
+    async fn run_races(
+        &self,
+        keys: &mut Vec<String>,
+        race_count: usize,
+        racer_count: usize,
+        throttling: &CancellationToken,
+    ) -> Result<()> {
+        let first_index = keys.len();
+        keys.extend((0..2 * race_count).map(|_| self.generate_probe_key()));
+        let (creation_keys, replacement_keys) = keys[first_index..].split_at(race_count);
+        let race_creations = |key| self.race_creations(key, racer_count, throttling);
+        let race_replacements = |key| self.race_replacements(key, racer_count, throttling);
+        let (creations, replacements) = join(
+            join_all(creation_keys.iter().map(String::as_str).map(race_creations)),
+            join_all(replacement_keys.iter().map(String::as_str).map(race_replacements)),
+        )
+        .await;
+        creations.into_iter().map(|result| result.map(drop)).chain(replacements).collect()
+    }
+
     async fn race_creations(
         &self,
         key: &str,
@@ -188,14 +212,19 @@ impl Store {
         etag.ok_or_else(|| describe_rejection("If-None-Match", racer_count))
     }
 
-    async fn race_replacements(&self, key: &str, throttling: &CancellationToken) -> Result<()> {
+    async fn race_replacements(
+        &self,
+        key: &str,
+        racer_count: usize,
+        throttling: &CancellationToken,
+    ) -> Result<()> {
         let condition = Condition::IfMatch(self.race_creations(key, 1, throttling).await?);
-        if self.race_writes(key, &condition, "If-Match", RACER_COUNT, throttling).await?.is_some() {
+        if self.race_writes(key, &condition, "If-Match", racer_count, throttling).await?.is_some() {
             return Ok(());
         }
         self.backend.set_omits_etag_quotes(true);
-        let etag = self.race_writes(key, &condition, "If-Match", RACER_COUNT, throttling).await?;
-        etag.map(drop).ok_or_else(|| describe_rejection("If-Match", RACER_COUNT))
+        let etag = self.race_writes(key, &condition, "If-Match", racer_count, throttling).await?;
+        etag.map(drop).ok_or_else(|| describe_rejection("If-Match", racer_count))
     }
 
     async fn race_spaced_replacements(
@@ -224,7 +253,9 @@ impl Store {
             let reply = timeout(SPACED_RACER_TIMEOUT, delay_request_body(body_time, write)).await;
             matches!(reply, Ok(Ok(_)))
         };
-        match join(try_write(Duration::ZERO), try_write(KEY_WRITE_INTERVAL)).await {
+        let successes = join(try_write(Duration::ZERO), try_write(KEY_WRITE_INTERVAL)).await;
+        self.executor.key_pacer.record_attempt(self.describe_keys(&[key.into()]), Duration::ZERO);
+        match successes {
             (true, true) => Err(describe_race(2, 2, &describe_non_atomic_condition(header))),
             _ => Ok(()),
         }

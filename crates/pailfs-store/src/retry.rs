@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::adaptive_limit::{AdaptiveLimit, AdaptivePermit};
 use crate::attempt::{Attempt, Outcome};
 use crate::health::Health;
+use crate::key_pacer::{KeyPacer, WrittenKeys};
 use crate::limiter::Limiter;
 use crate::progress::{CallProgress, Direction};
 use crate::window::{LinkState, Queue, WindowPermit};
@@ -54,7 +55,7 @@ impl RetryPolicy {
 }
 
 /// Throttling says nothing about wrong settings, so even a fail-fast call waits this long for it.
-const MIN_THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const MIN_THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A call that has been failing for this long holds its [`Reservation`] only during its attempts.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -80,6 +81,7 @@ pub(crate) struct Call<'a> {
     pub expected_bytes: u64,
     /// False where `expected_bytes` is an estimate, which must not count as transferred.
     pub has_exact_size: bool,
+    pub written: WrittenKeys<'a>,
 }
 
 /// The state that all handles on one store share.
@@ -91,6 +93,7 @@ pub(crate) struct Executor {
     pub write_latency: LatencyHistogram,
     pub uploads: Arc<Direction>,
     pub downloads: Arc<Direction>,
+    pub key_pacer: KeyPacer,
     reads: Limiter,
     writes: Limiter,
     scans: Limiter,
@@ -116,6 +119,7 @@ impl Executor {
             write_latency: LatencyHistogram::default(),
             uploads: Arc::default(),
             downloads: Arc::default(),
+            key_pacer: KeyPacer::default(),
             reads: Limiter::new(MAX_READS),
             writes: Limiter::new(MAX_WRITES),
             scans: Limiter::new(MAX_SCAN_READS),
@@ -152,7 +156,7 @@ impl Executor {
             // Inline, this future would enlarge every caller's, and an unoptimized build's stack.
             let AttemptResult { result, was_paused, is_timeout } = Box::pin(attempt).await;
             let error = match result {
-                Err(error) if !error.is_definite() => error,
+                Err(error) if !error.is_definite() && !call.written.ends_call(&error) => error,
                 answer => return answer,
             };
             if call.is_write {
@@ -297,6 +301,7 @@ impl Executor {
     where
         F: Future<Output = Result<T>>,
     {
+        self.key_pacer.reserve_keys(call.written).await;
         // In an outage the queue does not move, and its calls must still reach their timeouts.
         let (limiter, permits) = tokio::select! {
             biased;
@@ -319,6 +324,10 @@ impl Executor {
                 StoreError::Unreachable(cause)
             })
         });
+        if call.is_write && result.as_ref().is_err_and(StoreError::is_key_refusal) {
+            self.key_pacer.record_refusal();
+        }
+        self.key_pacer.record_attempt(call.written, now - started_at);
         // A store closes the connections of a process that is paused for long. A timeout is
         // evidence, since it counts from the end of the pause.
         if was_paused && !is_timeout && matches!(result, Err(StoreError::Unreachable(_))) {
@@ -333,7 +342,7 @@ impl Executor {
             error => self.health.record_outcome(call.is_write, error, started_at..now),
         }
         match &result {
-            Err(error @ StoreError::Throttled(_)) => {
+            Err(error @ StoreError::Throttled(_)) if !error.is_key_refusal() => {
                 permits.inspect(|permits| permits.adaptive.record_throttling(error));
             }
             Err(error) if !error.is_definite() => {}
@@ -383,6 +392,7 @@ mod tests {
             is_page: true,
             expected_bytes: 0,
             has_exact_size: true,
+            written: WrittenKeys::default(),
         }
     }
 

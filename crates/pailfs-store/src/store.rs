@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::bucket_probe::BucketProbes;
+use crate::key_pacer::WrittenKeys;
 use crate::probe::ProbeDeletes;
 use crate::retry::{Call, Executor};
 use crate::{
@@ -30,10 +31,10 @@ const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Store {
     pub(crate) backend: Arc<dyn Backend>,
-    executor: Arc<Executor>,
+    pub(crate) executor: Arc<Executor>,
     priority: SharedPriority,
     reservation: Option<Arc<dyn Reservation>>,
-    policy: RetryPolicy,
+    pub(crate) policy: RetryPolicy,
     /// Whether `policy` applies only after the store has answered a request.
     is_policy_deferred: bool,
     pub(crate) probe_deletes: Arc<ProbeDeletes>,
@@ -44,9 +45,13 @@ pub struct Store {
 impl Store {
     /// Creates a handle with control priority that fails fast.
     pub fn new(backend: Arc<dyn Backend>, platform: Arc<dyn Platform>) -> Self {
+        let executor = Arc::new(Executor::new(platform));
+        if backend.limits_key_writes() {
+            executor.key_pacer.enable_pacing();
+        }
         Self {
             backend,
-            executor: Arc::new(Executor::new(platform)),
+            executor,
             priority: Priority::Control.into(),
             reservation: None,
             policy: RetryPolicy::FAIL_FAST,
@@ -200,7 +205,7 @@ impl Store {
         self.executor.health.get_last_error()
     }
 
-    fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call<'_> {
+    pub(crate) fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call<'_> {
         let Self { ref priority, policy, is_policy_deferred, .. } = *self;
         Call {
             priority,
@@ -211,6 +216,7 @@ impl Store {
             is_page: false,
             expected_bytes,
             has_exact_size: true,
+            written: WrittenKeys::default(),
         }
     }
 
@@ -293,8 +299,18 @@ impl Store {
         size: u64,
         send: impl Fn() -> F,
     ) -> Result<ETag> {
+        let keys = [key.into()];
+        let call = Call { written: self.describe_keys(&keys), ..self.describe_call(true, size) };
+        self.execute_put(call, send).await
+    }
+
+    pub(crate) async fn execute_put<F: Future<Output = Result<ETag>>>(
+        &self,
+        call: Call<'_>,
+        send: impl Fn() -> F,
+    ) -> Result<ETag> {
+        let (key, size) = (call.written.keys.first(), call.expected_bytes);
         tracing::trace!(key, size, priority = ?self.priority.get_current(), "PUT");
-        let call = self.describe_call(true, size);
         let etag = self.executor.execute(call, send).await?;
         self.executor.health.update_metrics(|metrics| metrics.uploaded_bytes += size);
         Ok(etag)
@@ -305,7 +321,8 @@ impl Store {
     pub async fn create_with_unique_body(&self, key: &str) -> Result<ETag> {
         let generate_body = || self.get_platform().generate_random().to_le_bytes().to_vec().into();
         let send = || self.backend.put(key, generate_body(), &Condition::IfAbsent);
-        self.executor.execute(self.describe_call(true, size_of::<u64>() as u64), send).await
+        let (keys, call) = ([key.into()], self.describe_call(true, size_of::<u64>() as u64));
+        self.executor.execute(Call { written: self.describe_keys(&keys), ..call }, send).await
     }
 
     /// Deletes `keys`. A missing key counts as deleted.
@@ -313,6 +330,7 @@ impl Store {
         for batch in keys.chunks(MAX_KEYS_PER_DELETE) {
             let size = PAGE_BYTES * batch.len() as u64 / MAX_KEYS_PER_DELETE as u64;
             let mut call = self.describe_page_call(true, size);
+            call.written = self.describe_keys(batch);
             call.policy.reply_timeout += DELETE_TIMEOUT_PER_KEY * batch.len() as u32;
             self.executor.execute(call, || self.backend.delete(batch)).await?;
         }

@@ -48,6 +48,7 @@ fn describe_call(priority: &SharedPriority, is_write: bool) -> Call<'_> {
         is_page: false,
         expected_bytes: 0,
         has_exact_size: true,
+        written: Default::default(),
     }
 }
 
@@ -325,4 +326,18 @@ async fn a_permanent_refusal_ends_a_call_at_once() {
     let commit = execute_call(&executor, (Priority::Control, true), || ready(Err(refusal.clone())));
     assert!(commit.await.unwrap_err().to_string().contains("HTTP 413"));
     assert_eq!(started_at.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_refusal_for_the_whole_store_lowers_the_limit_of_writes() {
+    let refusals = [StoreError::from_key_refusal("429"), StoreError::Throttled("503".into())];
+    for (error, expected) in refusals.into_iter().zip([false, true]) {
+        let (executor, upload) = (create_executor(0), (Priority::Foreground, true));
+        let uploads =
+            (0..100).map(|_| execute_call(&executor, upload, || ready(Err(error.clone()))));
+        timeout(3 * SECOND, join_all(uploads)).await.unwrap_err();
+        let priority = upload.0.into();
+        let limit = executor.get_adaptive_limit(describe_call(&priority, true));
+        assert_eq!(limit.is_converging(), expected, "{error}");
+    }
 }

@@ -115,6 +115,7 @@ class StoreControl:
         read_rate: int | None = None,
         write_rate: int | None = None,
         key_write_rate: int | None = None,
+        key_write_status: int | None = None,
     ) -> None:
         """Changes the given settings. Bandwidth is in bytes a second; a limit of 0 is unlimited."""
         settings = {
@@ -124,6 +125,7 @@ class StoreControl:
             "read_rate": read_rate,
             "write_rate": write_rate,
             "key_write_rate": key_write_rate,
+            "key_write_status": key_write_status,
         }
         self.send_command("set_network", client=client, settings=settings)
 

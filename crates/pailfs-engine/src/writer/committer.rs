@@ -146,6 +146,10 @@ pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Request
         if !max_delay.is_zero() && !state.is_closing.load(SeqCst) {
             next_request = timeout(max_delay, requests.recv()).await.ok().flatten();
         }
+        // The edits that arrive until the store admits the next manifest share it.
+        if let Some(deadline) = state.volume.store.find_next_write_time(MANIFEST_KEY) {
+            sleep_until(deadline).await;
+        }
         let paused_until = state.paused_until.lock().take();
         if let Some(deadline) = paused_until {
             sleep_until(deadline).await;

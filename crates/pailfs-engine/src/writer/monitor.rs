@@ -61,7 +61,9 @@ async fn watch_notices(state: Arc<WriterState>) {
                     last_notice.is_some_and(|(_, seen_at)| seen_at.elapsed() < MAX_NOTICE_SPACING);
                 let pause =
                     notice.pause.min(if follows_notice { MAX_REPEATED_PAUSE } else { MAX_PAUSE });
-                if idle_duration.is_zero() || follows_notice && idle_duration < pause {
+                // A writer that waits for the store to admit its next manifest is not idle.
+                let is_busy = idle_duration <= state.volume.store.get_key_write_interval() * 2;
+                if is_busy || follows_notice && idle_duration < pause {
                     tracing::info!(?pause, "found a takeover notice");
                     *state.paused_until.lock() = Some(Instant::now() + pause);
                     sleep(pause).await;

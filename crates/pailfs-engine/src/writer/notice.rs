@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pailfs_store::Condition;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -45,11 +46,15 @@ impl NoticeSender {
             let cause = format!("the manifest keeps changing in epoch {epoch}");
             return Err(Error::WriteTimeout { timeout, cause });
         }
-        let pause = ((volume.get_time() - sent_at) * ATTEMPTS_PER_PAUSE).max(MIN_PAUSE);
+        // The next attempt can also wait for the store to admit another write of the manifest.
+        let attempt_duration = volume.get_time() - sent_at + volume.store.get_key_write_interval();
+        let pause = (attempt_duration * ATTEMPTS_PER_PAUSE).max(MIN_PAUSE);
         let notice = TakeoverNotice { epoch, nonce: volume.generate_random(), pause };
         let store = volume.store.clone();
         volume.spawn_task(self.shutdown.token(), async move {
-            drop(store.put(TAKEOVER_KEY, notice.encode()).await)
+            // A refused notice is not repeated: the next lost attempt sends another.
+            let body = notice.encode();
+            drop(store.write_unless_contended(TAKEOVER_KEY, &body, &Condition::Always).await)
         });
         self.has_sent_notice = true;
         Ok(())

@@ -9,7 +9,8 @@
 //!   closed since. A process that does not wait therefore repeats its check once.
 //! - No timestamp is compared: any new version, and any new ETag of the heartbeat, is activity.
 //! - A silent writer is asked again in each poll. That PUT also shows that the store accepts
-//!   writes, without which no heartbeat can arrive.
+//!   writes, without which no heartbeat can arrive. A store that limits the writes of a key gets
+//!   one request a second, and its refusal shows that another standby has just sent one.
 //! - Each of those polls also reads the writer's dormancy record, which can extend the timeout.
 //! - A writer that sends no heartbeats is active for as long as it has a lease.
 
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join, join4};
-use pailfs_store::{ETag, Object, StoreError};
+use pailfs_store::{Condition, ETag, Object, StoreError};
 use tokio::time::sleep;
 
 use super::Writer;
@@ -82,20 +83,29 @@ impl<'a> WriterWatch<'a> {
     /// Returns the writer if this poll must ask it for heartbeats.
     fn find_due_request(&self) -> Option<WriterId> {
         let writer_id = self.manifest.as_ref()?.0.writer_id;
+        let interval = match self.is_overdue() {
+            true => self.volume.store.get_key_write_interval(),
+            false => REQUEST_INTERVAL,
+        };
         let is_requested = self.last_request.is_some_and(|(requested_id, sent_at)| {
-            requested_id == writer_id && self.volume.get_time() - sent_at < REQUEST_INTERVAL
+            requested_id == writer_id && self.volume.get_time() - sent_at < interval
         });
-        let is_due = !is_requested || self.is_overdue();
-        (is_due && writer_id.sends_heartbeats()).then_some(writer_id)
+        (!is_requested && writer_id.sends_heartbeats()).then_some(writer_id)
     }
 
     /// Reads the manifest and the heartbeat. Returns whether there is a new version or heartbeat.
     async fn refresh_objects(&mut self) -> Result<bool> {
         let (volume, store) = (self.volume, &self.volume.store);
         let (requested_id, sent_at) = (self.find_due_request(), volume.get_time());
-        let request = OptionFuture::from(requested_id.map(|WriterId(writer_id)| {
-            let request = HeartbeatRequest { writer_id, nonce: volume.generate_random() };
-            store.put(HEARTBEAT_REQUEST_KEY, request.encode())
+        let request = OptionFuture::from(requested_id.map(async |WriterId(writer_id)| {
+            let body = HeartbeatRequest { writer_id, nonce: volume.generate_random() }.encode();
+            match store
+                .write_unless_contended(HEARTBEAT_REQUEST_KEY, &body, &Condition::Always)
+                .await
+            {
+                Err(error) if error.is_key_refusal() => Ok(()),
+                result => result.map(drop),
+            }
         }));
         let read_manifest = async {
             match &self.manifest {
@@ -125,9 +135,10 @@ impl<'a> WriterWatch<'a> {
     }
 
     fn record_poll(&mut self, has_changed: bool) {
-        let metrics = self.volume.store.get_metrics();
-        let now = self.volume.get_time();
-        let fault_count = metrics.failed_requests + metrics.throttled_requests;
+        let (store, now) = (&self.volume.store, self.volume.get_time());
+        let metrics = store.get_metrics();
+        let fault_count = (metrics.failed_requests + metrics.throttled_requests)
+            .saturating_sub(store.count_key_refusals());
         let (previous_at, previous_count) =
             std::mem::replace(&mut self.last_poll, (now, fault_count));
         if has_changed {

@@ -60,9 +60,17 @@ impl MemoryBackend {
         options: Options,
         disk_cache: Option<DiskCache>,
     ) -> Arc<Volume> {
-        let store = Store::new(self.clone(), Arc::new(TokioPlatform(Instant::now())));
-        Volume::new(store, options, disk_cache, "host".into())
+        connect_backend(self.clone(), options, disk_cache)
     }
+}
+
+pub fn connect_backend(
+    backend: Arc<dyn Backend>,
+    options: Options,
+    disk_cache: Option<DiskCache>,
+) -> Arc<Volume> {
+    let store = Store::new(backend, Arc::new(TokioPlatform(Instant::now())));
+    Volume::new(store, options, disk_cache, "host".into())
 }
 
 #[async_trait]

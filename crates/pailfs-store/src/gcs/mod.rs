@@ -94,6 +94,10 @@ impl RemoteClient for Client {
         &self.endpoint
     }
 
+    fn limits_key_writes(&self) -> bool {
+        true
+    }
+
     fn build_etag(&self, etag: String, version: Option<String>) -> Result<ETag> {
         revision::build_etag(&etag, version.as_deref()).ok_or_else(|| {
             StoreError::Unsupported("its replies have no valid x-goog-generation header".into())

@@ -13,6 +13,10 @@ use crate::{StoreError, VolumeUrl};
 
 const THROTTLING_CODE_PARTS: [&str; 5] =
     ["SlowDown", "Throttl", "ServerBusy", "TooManyRequest", "RequestLimitExceeded"];
+/// Parts of the messages with which R2 and Google Cloud Storage throttle the writes of one key. Both
+/// use the same status and code for their other limits.
+const KEY_REFUSAL_PARTS: [&str; 4] =
+    ["for the same object", "object mutation", "changes to the object", "Changing object "];
 /// In lower case: parts of the codes and reason phrases of a 409 that no concurrent request caused.
 const PERMANENT_CONFLICT_PARTS: [&str; 8] = [
     "immutab",
@@ -37,19 +41,33 @@ pub(crate) fn classify_error(
     }
     let reply = chain.iter().find_map(|error| error.downcast_ref::<RetryError>());
     if let Some((status, body)) = reply.and_then(|reply| Some((reply.status()?, reply.body()))) {
-        let code = parse_element(body.unwrap_or(""), "Code");
-        return classify_status(url, key, status.as_u16(), code);
+        return classify_reply(url, key, status.as_u16(), body.unwrap_or(""));
     }
     let cause = chain.last().map_or_else(String::new, ToString::to_string);
     if let Some((status, code)) =
         parse_gcs_delete_error(&cause, url, key).or_else(|| parse_delete_error(&cause))
     {
-        return classify_status(url, key, status, code);
+        return detect_key_refusal(classify_status(url, key, status, code), status, &cause);
     }
     if cause.starts_with("Received redirect") {
         return classify_status(url, key, 301, "PermanentRedirect");
     }
     StoreError::Unreachable(format!("request for {url}/{key} to {endpoint} failed: {cause}"))
+}
+
+fn classify_reply(url: &VolumeUrl, key: &str, status: u16, body: &str) -> StoreError {
+    detect_key_refusal(classify_status(url, key, status, parse_element(body, "Code")), status, body)
+}
+
+fn detect_key_refusal(error: StoreError, status: u16, message: &str) -> StoreError {
+    match error {
+        StoreError::Throttled(reply)
+            if status == 429 && KEY_REFUSAL_PARTS.iter().any(|part| message.contains(part)) =>
+        {
+            StoreError::from_key_refusal(&reply)
+        }
+        error => error,
+    }
 }
 
 /// `object_store` exposes the error of one key of a bulk delete only as a message. Returns its
@@ -169,12 +187,24 @@ mod tests {
     use super::*;
 
     fn classify(status: u16, body: &str) -> StoreError {
-        classify_status(
-            &"s3://b/v".parse().unwrap(),
-            "manifest",
-            status,
-            parse_element(body, "Code"),
-        )
+        classify_reply(&"s3://b/v".parse().unwrap(), "manifest", status, body)
+    }
+
+    #[test]
+    fn only_a_429_that_names_the_object_is_a_key_refusal() {
+        for (status, code, message, expected) in [
+            (429, "TooManyRequests", "Reduce your request rate for the same object.", true),
+            (429, "SlowDown", "b/v exceeded the rate limit for object mutation operations", true),
+            (429, "SlowDown", "Please reduce your request rate.", false),
+            (429, "", "", false),
+            (503, "SlowDown", "Please reduce your request rate.", false),
+            (409, "ConditionalRequestConflict", "A request for the same object is running.", false),
+        ] {
+            let error =
+                classify(status, &format!("<Code>{code}</Code><Message>{message}</Message>"));
+            assert!(matches!(error, StoreError::Throttled(_)), "{error}");
+            assert_eq!(error.is_key_refusal(), expected, "{error}");
+        }
     }
 
     #[test]

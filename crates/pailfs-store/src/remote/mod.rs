@@ -48,6 +48,11 @@ pub(crate) trait RemoteClient: Send + Sync + 'static {
         UpdateVersion { e_tag: Some(etag.0.clone()), version: None }
     }
 
+    /// See [`Backend::limits_key_writes`].
+    fn limits_key_writes(&self) -> bool {
+        false
+    }
+
     /// Like [`Backend::list`], in the volume at `url`.
     async fn list_page(
         &self,
@@ -199,6 +204,10 @@ impl Backend for RemoteBackend {
         let create_backend =
             |url: VolumeUrl| (url.to_string(), Arc::new(Self::new(self.client.clone(), &url)) as _);
         self.url.list_ancestors().map(create_backend).collect()
+    }
+
+    fn limits_key_writes(&self) -> bool {
+        self.client.limits_key_writes()
     }
 
     fn set_omits_etag_quotes(&self, omits_quotes: bool) {

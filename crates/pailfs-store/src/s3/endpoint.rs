@@ -43,6 +43,12 @@ impl Addressing {
     }
 }
 
+/// Whether `endpoint` belongs to Cloudflare R2, which admits one write a second to a key.
+pub(super) fn limits_key_writes(endpoint: &str) -> bool {
+    let is_r2 = |host: &str| host.trim_end_matches('.').ends_with(".r2.cloudflarestorage.com");
+    Url::parse(endpoint).is_ok_and(|url| url.host_str().is_some_and(is_r2))
+}
+
 /// Fails unless `name` can be part of a host name.
 pub(super) fn parse_region(name: &str) -> Result<Region> {
     if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c)) {
@@ -87,6 +93,14 @@ mod tests {
             let addressing = Addressing { endpoint, is_virtual_hosted, ..Addressing::default() };
             assert_eq!(format_url(&addressing, "us-east-1", "b"), expected);
         }
+    }
+
+    #[test]
+    fn only_the_hosts_of_r2_declare_a_limit_for_each_key() {
+        assert!(limits_key_writes("https://account.r2.cloudflarestorage.com"));
+        assert!(limits_key_writes("https://account.eu.r2.cloudflarestorage.com:443"));
+        assert!(!limits_key_writes("https://s3.us-east-1.amazonaws.com"));
+        assert!(!limits_key_writes("http://store.test/a.r2.cloudflarestorage.com"));
     }
 
     #[test]

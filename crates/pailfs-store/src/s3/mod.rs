@@ -71,6 +71,10 @@ impl RemoteClient for Client {
         &self.endpoint
     }
 
+    fn limits_key_writes(&self) -> bool {
+        endpoint::limits_key_writes(&self.endpoint)
+    }
+
     async fn list_page(
         &self,
         url: &VolumeUrl,

@@ -198,6 +198,10 @@ impl Exchange {
 }
 
 fn build_error(code: S3ErrorCode) -> Outcome {
-    let error = S3Error::with_message(code, "injected by the emulator");
+    let mut error = S3Error::with_message(code, "injected by the emulator");
+    if error.code().as_str() == network::KEY_REFUSAL_CODE {
+        error.set_status_code(http::StatusCode::TOO_MANY_REQUESTS);
+        error.set_message("too many write requests for the same object");
+    }
     Ok(error.to_http_response().map_err(anyhow::Error::from)?)
 }

@@ -15,6 +15,9 @@ use super::rate_limits::{RateLimits, Scope};
 use super::realistic::{self, RunningWrites};
 use crate::request::RequestSummary;
 
+/// The error code of a 429 for the write rate of one key.
+pub const KEY_REFUSAL_CODE: &str = "TooManyRequests";
+
 /// How the store behaves without a fault rule.
 #[derive(clap::ValueEnum, Clone, Copy, Deserialize, PartialEq)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +63,10 @@ pub struct NetworkSettings {
     /// The limit of writes for each key.
     #[arg(long, value_name = "RATE")]
     key_write_rate: Option<u32>,
+
+    /// The status above that limit: 503, or 429 with a message that names the object.
+    #[arg(long, value_name = "STATUS")]
+    key_write_status: Option<u16>,
 }
 
 fn parse_latency(text: &str) -> Result<(u32, u32), std::num::ParseIntError> {
@@ -72,6 +79,7 @@ struct ClientSettings {
     profile: Option<StoreProfile>,
     latency_ms: Option<(u32, u32)>,
     bandwidth: Option<u64>,
+    key_write_status: Option<u16>,
     read_limits: RateLimits,
     write_limits: RateLimits,
 }
@@ -119,12 +127,19 @@ impl Network {
         if let Some((minimum, maximum)) = settings.latency_ms {
             ensure!(minimum <= maximum, "latency minimum {minimum} exceeds maximum {maximum}");
         }
+        if let Some(status) = settings.key_write_status {
+            ensure!(
+                matches!(status, 429 | 503),
+                "key_write_status must be 429 or 503, not {status}"
+            );
+        }
         let mut clients = self.clients.lock();
         let current = clients.entry(client).or_default();
         let implied_profile = settings.latency_ms.map(|_| StoreProfile::Uniform);
         current.profile = settings.profile.or(implied_profile).or(current.profile);
         current.latency_ms = settings.latency_ms.or(current.latency_ms);
         current.bandwidth = settings.bandwidth.or(current.bandwidth);
+        current.key_write_status = settings.key_write_status.or(current.key_write_status);
         let get_default = |rate| {
             settings.profile.map(|name| if name == StoreProfile::Realistic { rate } else { 0 })
         };
@@ -144,7 +159,7 @@ impl Network {
     /// of all clients; its rate limits apply in addition to the shared ones.
     pub fn draw_link(&self, summary: &RequestSummary) -> Link {
         let (mut profile, mut latency_ms, mut bandwidth) = (None, None, None);
-        let (mut clients, mut is_throttled) = (self.clients.lock(), false);
+        let (mut clients, mut throttling) = (self.clients.lock(), None);
         for name in [Some(summary.client.clone()), None] {
             let Some(settings) = clients.get_mut(&name) else { continue };
             profile = profile.or(settings.profile);
@@ -153,7 +168,14 @@ impl Network {
             let is_read = summary.method.is_safe();
             let limits =
                 if is_read { &mut settings.read_limits } else { &mut settings.write_limits };
-            is_throttled = is_throttled || !limits.acquire_tokens(&summary.key);
+            throttling = throttling.or_else(|| {
+                Some(
+                    match (limits.acquire_tokens(&summary.key).err()?, settings.key_write_status) {
+                        (Scope::Key, Some(429)) => S3ErrorCode::Custom(KEY_REFUSAL_CODE.into()),
+                        _ => S3ErrorCode::SlowDown,
+                    },
+                )
+            });
         }
         let mut generators = self.generators.lock();
         let generator = generators
@@ -165,7 +187,7 @@ impl Network {
             let (minimum, maximum) = latency_ms.unwrap_or_default();
             (Duration::from_millis(generator.random_range(minimum..=maximum).into()), None)
         };
-        let refusal = is_throttled.then_some(S3ErrorCode::SlowDown).or(refusal);
+        let refusal = throttling.or(refusal);
         Link { one_way_delay: latency / 2, bandwidth: bandwidth.unwrap_or(0), refusal }
     }
 }

@@ -63,8 +63,13 @@ impl RateLimits {
         };
     }
 
-    /// Returns whether every limit admits a request for `key`.
-    pub fn acquire_tokens(&mut self, key: &str) -> bool {
-        self.0.iter_mut().all(|(scope, limit)| limit.acquire_token(scope.get_bucket_name(key)))
+    /// Fails with the scope of the first limit that does not admit a request for `key`. A bulk delete
+    /// has an empty `key`, and counts for no key.
+    pub fn acquire_tokens(&mut self, key: &str) -> Result<(), Scope> {
+        let mut limits =
+            self.0.iter_mut().filter(|(scope, _)| **scope != Scope::Key || !key.is_empty());
+        limits.try_for_each(|(&scope, limit)| {
+            limit.acquire_token(scope.get_bucket_name(key)).then_some(()).ok_or(scope)
+        })
     }
 }

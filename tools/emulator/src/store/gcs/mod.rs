@@ -99,11 +99,9 @@ impl GcsService {
 
     /// A request counts even if its condition is false, or its key is missing.
     fn admit_mutation(&self, bucket: &str, key: &str) -> S3Result<()> {
-        let is_admitted = self.mutation_limits.lock().acquire_tokens(&format!("{bucket}/{key}"));
+        let admission = self.mutation_limits.lock().acquire_tokens(&format!("{bucket}/{key}"));
         let message = "The name is above its rate limit for object mutation operations";
-        is_admitted
-            .then_some(())
-            .ok_or_else(|| build_error(StatusCode::TOO_MANY_REQUESTS, "SlowDown", message))
+        admission.map_err(|_| build_error(StatusCode::TOO_MANY_REQUESTS, "SlowDown", message))
     }
 
     async fn get_object(&self, bucket: String, key: String, parts: &Parts) -> Reply {
