@@ -52,6 +52,7 @@ from benchmarks import (
     wal_size,
     write_path,
 )
+from benchmarks.alternatives import measure as alternatives
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report, print_targets
 from benchmarks.traffic import measure as traffic
@@ -68,6 +69,8 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "sliding": traffic.measure_sliding,
     "rollups": traffic.measure_rollups,
     "parcels": traffic.measure_parcels,
+    "alternatives": alternatives.measure_shipments,
+    "alternatives-tenants": alternatives.measure_tenants,
     "many-databases": many_databases.measure_many_databases,
     "cache-miss": cache_miss.measure_cache_miss,
     "shared-cache": shared_cache.measure_shared_cache,
@@ -151,7 +154,7 @@ def _parse_arguments() -> argparse.Namespace:
     add(
         "--no-peers",
         action="store_true",
-        help="skip SlateDB, httpfs, DuckLake, the local UUID run",
+        help="skip SlateDB, httpfs, DuckLake, ClickHouse, the local UUID run",
     )
     add("--latency-ms", type=int, nargs=2, default=(50, 150), help="MIN MAX (default: 50 150)")
     add("--link-mbit", type=int, nargs="+", default=link_rate.RATES, help="link-rate: the rates")

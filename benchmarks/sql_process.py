@@ -18,7 +18,7 @@ from zinfandel.process import wait_for_mount_exit
 
 # The newest DuckDB versions for which PyPI has each extension.
 HTTPFS_VERSION = "2.0.0"
-DUCKLAKE_VERSION = "1.5.5"
+DUCKLAKE_VERSION = "2.0.0"
 
 
 @dataclass(frozen=True)
@@ -106,7 +106,7 @@ def build_httpfs_access(
 ) -> Access:
     """Attach the database file that is the S3 object `url`."""
     attach = _build_attach(url, "READ_ONLY")
-    return _build_s3_access(context, client_name, attach, thread_count, version, ["httpfs"])
+    return build_s3_access(context, client_name, attach, thread_count, version, ["httpfs"])
 
 
 def build_ducklake_access(context: Context, client_name: str, thread_count: int) -> Access:
@@ -114,16 +114,14 @@ def build_ducklake_access(context: Context, client_name: str, thread_count: int)
     data_path = quote_string(context.store.get_url("ducklake/"))
     attach = _build_attach(f"ducklake:{context.directory}/lake.db", f"DATA_PATH {data_path}")
     extensions = ["httpfs", "ducklake"]
-    return _build_s3_access(
-        context, client_name, attach, thread_count, DUCKLAKE_VERSION, extensions
-    )
+    return build_s3_access(context, client_name, attach, thread_count, DUCKLAKE_VERSION, extensions)
 
 
 def _build_attach(location: str, options: str) -> str:
     return f"ATTACH {quote_string(location)} AS db ({options}); USE db"
 
 
-def _build_s3_access(
+def build_s3_access(
     context: Context,
     client_name: str,
     attach_statement: str,
@@ -131,6 +129,7 @@ def _build_s3_access(
     version: str,
     extensions: list[str],
 ) -> Access:
+    """Run `attach_statement` on DuckDB `version`, with `extensions` and the store's keys."""
     packages = [f"duckdb-extension-{extension}=={version}" for extension in extensions]
     environment = prepare_virtual_environment(context.options, f"duckdb=={version}", *packages)
     statements = [

@@ -13,7 +13,7 @@ import duckdb
 
 import pailfs
 from benchmarks.traffic.clients import Location
-from benchmarks.traffic.workers import sleep_until
+from benchmarks.traffic.serving import sleep_until
 
 _POLL_INTERVAL_SECONDS = 0.02
 

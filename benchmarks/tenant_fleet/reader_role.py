@@ -25,7 +25,7 @@ from benchmarks.tenant_fleet.writer_role import Progress, read_progress
 from benchmarks.traffic.options import TrafficOptions
 from benchmarks.traffic.queries import Query
 from benchmarks.traffic.schedule import Scheduler
-from benchmarks.traffic.workers import MAX_QUEUE_SECONDS
+from benchmarks.traffic.serving import MAX_QUEUE_SECONDS
 from fleet.client import Machine, ObservedHistory, create_stop_event
 from fleet.faults import fetch_machine_rate
 from fleet.reader_role import run_reader_processes

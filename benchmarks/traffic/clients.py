@@ -3,24 +3,19 @@
 Other builds import this, so it uses only released interfaces.
 """
 
-import bisect
 import json
-import queue
-import threading
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Protocol
-
-import duckdb
+from typing import Any
 
 import pailfs
-from benchmarks.traffic.queries import Query, Rows
+from benchmarks.traffic.duckdb_client import Attachment, DuckDbClient
+from benchmarks.traffic.polling import Client, Execution
+from benchmarks.traffic.queries import Query
 from zinfandel.ingest import quote_string
 
-CONNECTION_COUNT = 4
-_POLL_INTERVAL_SECONDS = 0.2
 # The volatile function keeps the result from being reused.
 _PROGRESS_QUERY = "SELECT commit_number, pailfs_version(current_database()) FROM progress"
 _STATUS_QUERY = "SELECT pailfs_status(current_database())"
@@ -34,32 +29,8 @@ class Location:
     cache_directory: Path
     settings: Mapping[str, str]
     attach_options: Mapping[str, str]
-
-
-@dataclass(frozen=True)
-class Execution:
-    """`commit_number` is None if the interface does not tell the version."""
-
-    rows: Rows
-    started_at: float
-    ended_at: float
-    commit_number: int | None
-
-
-class Client(Protocol):
-    """Runs queries from up to `CONNECTION_COUNT` threads."""
-
-    # The CPU time that has gone into finding commit numbers.
-    overhead_cpu_seconds: float
-
-    def run_query(self, query: Query) -> Execution:
-        """Run `query` on the newest snapshot."""
-
-    def find_commit_numbers(self, execution: Execution) -> tuple[int, range]:
-        """Return the most likely commit of the snapshot of `execution`, and all possible ones."""
-
-    def close(self) -> None:
-        """Release the database."""
+    connection_count: int = 4
+    is_polled: bool = True
 
 
 class PythonClient:
@@ -73,6 +44,7 @@ class PythonClient:
             attach_options=location.attach_options,
         )
         self._commit_numbers: dict[int, int] = {}
+        self.connection_count = location.connection_count
         self.overhead_cpu_seconds = 0.0
 
     def run_query(self, query: Query) -> Execution:
@@ -98,74 +70,24 @@ class PythonClient:
         self._reader.close()
 
 
-class AttachClient:
-    """Runs autocommit statements on pooled connections.
-
-    Asking for each request's version would need a transaction and three more statements. Instead,
-    a thread polls the commit number. All connections of an instance advance together, so the polls
-    before and after a request bound its commit.
-    """
-
-    def __init__(self, location: Location) -> None:
-        settings = dict(location.settings)
-        own_settings = {
-            key: settings.pop(key) for key in list(settings) if key.startswith("pailfs")
-        }
-        self._root = duckdb.connect(config={**settings, "allow_unsigned_extensions": True})
-        self._root.load_extension(pailfs.get_extension_path())
-        for name, value in own_settings.items():
-            self._root.execute(f"SET GLOBAL {name} = {quote_string(value)}")
-        options = {"cache_directory": str(location.cache_directory), **location.attach_options}
-        option_list = ", ".join(f"{name} {quote_string(value)}" for name, value in options.items())
-        self._root.execute(f"ATTACH 'pailfs:{location.url}' AS db ({option_list}); USE db")
-        self._pool: queue.SimpleQueue[duckdb.DuckDBPyConnection] = queue.SimpleQueue()
-        for _ in range(CONNECTION_COUNT):
-            self._pool.put(self._root.cursor().execute("USE db"))
-        # The start, the end and the result of each poll.
-        self._polls: list[tuple[float, float, int]] = []
-        self._poll_lock = threading.Lock()
-        self._is_closed = threading.Event()
-        self.overhead_cpu_seconds = 0.0
-        self._poll_commit_number()
-        self._poller = threading.Thread(target=self._poll_until_closed, daemon=True)
-        self._poller.start()
-
-    def run_query(self, query: Query) -> Execution:
-        started_at, connection = time.monotonic(), self._pool.get()
-        try:
-            return Execution(query.fetch_rows(connection), started_at, time.monotonic(), None)
-        finally:
-            self._pool.put(connection)
-
-    def find_commit_numbers(self, execution: Execution) -> tuple[int, range]:
-        polls, started_at = self._polls, execution.started_at
-        if polls[-1][0] < execution.ended_at:
-            self._poll_commit_number()
-        before = bisect.bisect_left(polls, started_at, key=lambda poll: poll[1]) - 1
-        after = bisect.bisect_left(polls, execution.ended_at, key=lambda poll: poll[0])
-        nearest = min(polls[before : after + 1], key=lambda poll: abs(poll[0] - started_at))
-        return nearest[2], range(polls[before][2], polls[after][2] + 1)
-
-    def close(self) -> None:
-        self._is_closed.set()
-        self._poller.join()
-        self._root.close()
-
-    def _poll_commit_number(self) -> None:
-        with self._poll_lock:
-            started_at, cpu_seconds = time.monotonic(), time.thread_time()
-            [(commit_number, _)] = self._root.execute(_PROGRESS_QUERY).fetchall()
-            self._polls.append((started_at, time.monotonic(), commit_number))
-            self.overhead_cpu_seconds += time.thread_time() - cpu_seconds
-
-    def _poll_until_closed(self) -> None:
-        while not self._is_closed.wait(_POLL_INTERVAL_SECONDS):
-            self._poll_commit_number()
+def _build_attachment(location: Location) -> Attachment:
+    config: dict[str, Any] = {**location.settings, "allow_unsigned_extensions": True}
+    statements = [f"LOAD {quote_string(pailfs.get_extension_path())}"]
+    for name in [name for name in config if name.startswith("pailfs")]:
+        statements.append(f"SET GLOBAL {name} = {quote_string(config.pop(name))}")
+    options = {"cache_directory": str(location.cache_directory), **location.attach_options}
+    option_list = ", ".join(f"{name} {quote_string(value)}" for name, value in options.items())
+    statements.append(f"ATTACH 'pailfs:{location.url}' AS db ({option_list})")
+    return Attachment(
+        config, statements, location.connection_count, location.is_polled, _PROGRESS_QUERY
+    )
 
 
 def open_client(interface: str, location: Location) -> Client:
     """Open `location` through `interface`, which is "Python" or "ATTACH"."""
-    return PythonClient(location) if interface == "Python" else AttachClient(location)
+    if interface == "Python":
+        return PythonClient(location)
+    return DuckDbClient(_build_attachment(location))
 
 
 def fetch_status(client: Client) -> dict[str, Any]:

@@ -8,8 +8,8 @@ from collections.abc import Mapping, Sequence
 from benchmarks.report import Report
 from benchmarks.traffic.deployment import Phase
 from benchmarks.traffic.queries import Answer, Query
-from benchmarks.traffic.workers import MAX_QUEUE_SECONDS
-from zinfandel.summary import list_staleness
+from benchmarks.traffic.serving import MAX_QUEUE_SECONDS
+from zinfandel import summary
 
 CPU_METRIC = "CPU per request"
 SPEEDUP_METRIC = "local time over ours"
@@ -37,11 +37,17 @@ def report_phase(report: Report, subject: str, phase: Phase) -> None:
     report.add_sample("of which the daemon", subject, daemon_milliseconds, "ms")
     report.add_percentiles("request", subject, list_latencies(phase))
     report.add_sample("dropped requests", subject, phase.request_count - len(answers), "")
-    report.add_percentiles("staleness", subject, _list_staleness(phase, answers))
+    observations = [(answer.arrived_at, answer.commit_number) for answer in answers]
+    report.add_percentiles("staleness", subject, list_staleness(phase, observations))
     commit_seconds = [end - start for start, end in phase.commit_intervals.values()]
     report.add_sample("commit p50", subject, 1000 * statistics.median(commit_seconds), "ms")
     for metric, share in _compute_repeat_shares(phase).items():
         report.add_sample(metric, subject, 100 * share, "%")
+    report_panels(report, subject, answers)
+
+
+def report_panels(report: Report, subject: str, answers: Sequence[Answer]) -> None:
+    """Add the median latency of each panel."""
     latencies = collections.defaultdict(list)
     for answer in answers:
         latencies[answer.query.panel].append(1000 * answer.latency_seconds)
@@ -58,13 +64,17 @@ def report_speedup(
     report.add_sample(SPEEDUP_METRIC, subject, local_total / sum(list_latencies(phase)), "times")
 
 
-def _list_staleness(phase: Phase, answers: Sequence[Answer]) -> list[float]:
+def list_staleness(phase: Phase, observations: Sequence[tuple[float, int]]) -> list[float]:
+    """Return the staleness of each observation, which is a time and the commit that it saw."""
     commits = [
         {"type": "commit", "error": None, "commit_number": number, "ended_at": ended_at}
         for number, (_, ended_at) in phase.commit_intervals.items()
     ]
-    queries = [{"type": "query", "error": None, **vars(answer)} for answer in answers]
-    return list_staleness([*commits, *queries])
+    queries = [
+        {"type": "query", "error": None, "arrived_at": arrived_at, "commit_number": number}
+        for arrived_at, number in observations
+    ]
+    return summary.list_staleness([*commits, *queries])
 
 
 def _compute_repeat_shares(phase: Phase) -> dict[str, float]:

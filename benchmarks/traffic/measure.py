@@ -66,7 +66,7 @@ def _measure_workload(
         with ThreadPoolExecutor() as pool:
             volumes = [deployment.open_volume(source) for deployment in deployments]
             list(pool.map(stack.enter_context, volumes))
-        for seed in range(options.repeat_count):
+        for seed in traffic.list_seeds(options.repeat_count):
             local_seconds = None
             if main_metric == SPEEDUP_METRIC:
                 probes = Scheduler(workload, traffic, seed).draw_probes(0)

@@ -31,11 +31,18 @@ class TrafficOptions:
     panel_pattern: str
     has_repeats: bool
     search_cpu_count: int | None
+    first_seed: int = 0
+
+    def list_seeds(self, repeat_count: int) -> range:
+        """Return the seed of each repeat's requests."""
+        return range(self.first_seed, self.first_seed + repeat_count)
 
 
 def add_traffic_arguments(parser: argparse.ArgumentParser) -> None:
     """Add the arguments that `build_traffic_options` reads."""
-    add = parser.add_argument_group("tenants, sliding, rollups and parcels").add_argument
+    add = parser.add_argument_group(
+        "tenants, sliding, rollups, parcels and alternatives"
+    ).add_argument
     add(
         "--variant",
         type=_parse_variant,
@@ -47,6 +54,7 @@ def add_traffic_arguments(parser: argparse.ArgumentParser) -> None:
     add("--rate", type=parse_positive_number, help="requests a second, over all readers")
     add("--readers", type=_parse_count, help="reader processes")
     add("--panels", default="", metavar="REGEX", help="request only these panels")
+    add("--seed", type=int, default=0, help="of the first repeat's requests (default: 0)")
     add("--unique-queries", action="store_true", help="no query repeats")
     add(
         "--search-rate",
@@ -66,6 +74,7 @@ def build_traffic_options(arguments: argparse.Namespace) -> TrafficOptions:
         panel_pattern=arguments.panels,
         has_repeats=not arguments.unique_queries,
         search_cpu_count=arguments.search_rate,
+        first_seed=arguments.seed,
     )
 
 

@@ -7,7 +7,7 @@ import os
 import pickle
 import shutil
 import sqlite3
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -36,8 +36,8 @@ class Oracle:
         self._pending_commits: list[str] = []
         self._connection: duckdb.DuckDBPyConnection | None = None
 
-    def check_answers(self, answers: Sequence[Answer]) -> None:
-        """Raise unless each answer is right as of one of its `commit_numbers`. Call this once."""
+    def find_wrong_answers(self, answers: Sequence[Answer]) -> Iterator[str]:
+        """Describe each answer that is right as of none of its `commit_numbers`. Call this once."""
         commit_number = 0
         while answers:
             due = [answer for answer in answers if answer.commit_numbers.start <= commit_number]
@@ -48,9 +48,10 @@ class Oracle:
                     answer.rows, expected[answer.query]
                 ):
                     continue
-                if commit_number + 1 not in answer.commit_numbers:
-                    raise RuntimeError(f"wrong answer: {answer}, expected {expected[answer.query]}")
-                unresolved.append(answer)
+                if commit_number + 1 in answer.commit_numbers:
+                    unresolved.append(answer)
+                else:
+                    yield f"wrong answer: {answer}, expected {expected[answer.query]}"
             answers, commit_number = unresolved, commit_number + 1
             self._pending_commits.append(self._workload.build_commit(commit_number))
             self._history_hash.update(self._pending_commits[-1].encode())
@@ -96,10 +97,18 @@ class Oracle:
             return list(pool.map(fetch_rows, queries))
 
 
-def check_answers(workload: Workload, source: Path, path: Path, answers: Sequence[Answer]) -> None:
-    """Raise if one of `answers` is wrong. `path` is for a temporary copy of `source`."""
+def find_wrong_answers(
+    workload: Workload, source: Path, path: Path, answers: Sequence[Answer]
+) -> list[str]:
+    """Describe each wrong one of `answers`. `path` is for a temporary copy of `source`."""
     with contextlib.closing(Oracle(workload, source, path)) as oracle:
-        oracle.check_answers(answers)
+        return list(oracle.find_wrong_answers(answers))
+
+
+def check_answers(workload: Workload, source: Path, path: Path, answers: Sequence[Answer]) -> None:
+    """Raise if `find_wrong_answers` finds one."""
+    if descriptions := find_wrong_answers(workload, source, path, answers):
+        raise RuntimeError(f"the first of {len(descriptions)}: {descriptions[0]}")
 
 
 def are_rows_equal(actual: Rows, expected: Rows) -> bool:

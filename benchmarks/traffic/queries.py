@@ -1,9 +1,11 @@
-"""Queries and their answers. Other builds import this, so it needs only DuckDB."""
+"""Queries and their answers. Other builds import this, so it needs no package."""
 
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any
 
-from duckdb import DuckDBPyConnection
+if TYPE_CHECKING:
+    from duckdb import DuckDBPyConnection
 
 Rows = list[tuple[Any, ...]]
 
@@ -17,12 +19,14 @@ class Query:
     setup: str = ""
     parameters: tuple[Any, ...] = ()
     is_named: bool = False
+    # The value of each placeholder, for a database with another dialect.
+    values: Mapping[str, Any] = field(default_factory=dict, compare=False, repr=False)
 
     def get_parameters(self) -> dict[str, Any] | tuple[Any, ...] | None:
         """Return the second argument of `execute`."""
         return dict(self.parameters) if self.is_named else self.parameters or None
 
-    def fetch_rows(self, connection: DuckDBPyConnection) -> Rows:
+    def fetch_rows(self, connection: "DuckDBPyConnection") -> Rows:
         """Run the query on `connection`."""
         if self.setup:
             connection.execute(self.setup)

@@ -1,5 +1,6 @@
 """Draws the queries of a workload and their arrival times, deterministically."""
 
+import dataclasses
 import itertools
 import math
 import re
@@ -65,7 +66,7 @@ class Scheduler:
         unique_filter = f"AND {workload.unique_column} <> {next(self._excluded_values)}"
         text = panel.template.replace("$unique", "" if self._has_repeats else unique_filter)
         values = workload.draw_values(workload.get_time(commit_number), self._random)
-        return _bind_values(panel, Template(text), values)
+        return dataclasses.replace(_bind_values(panel, Template(text), values), values=values)
 
 
 def _bind_values(panel: Panel, template: Template, all_values: dict[str, Value]) -> Query:

@@ -46,6 +46,7 @@ class Workload(ABC):
     refresh_probability: ClassVar[float]
     # An integer column with values from 100 to over 16,000.
     unique_column: ClassVar[str]
+    # The fact table is the first.
     tables: ClassVar[Sequence[str]]
     panels: ClassVar[Sequence[Panel]]
 
@@ -70,6 +71,10 @@ class Workload(ABC):
         """Return the statements that create the database as of commit 0."""
         progress = f"SELECT 0 AS commit_number, TIMESTAMP '{self.get_time(0)}' AS loaded_until"
         return [*self.build_tables(), f"CREATE TABLE progress AS {progress}"]
+
+    def build_scans(self) -> list[str]:
+        """Return the queries that bring the database into a cache."""
+        return [f"SELECT bit_xor(hash(COLUMNS(*))) FROM {name}" for name in self.tables]
 
     def build_commit(self, commit_number: int) -> str:
         """Return the transaction `commit_number`. The first has the number 1."""

@@ -86,3 +86,12 @@ def test_traffic_benchmark_alternates_variants_without_repeats(tmp_path):
 def test_write_path_benchmark_measures_both_interfaces(tmp_path, name, case):
     report = run_benchmark(tmp_path, name, f"{case}: staleness p99", f"--subjects={case}")
     assert report["measurements"][f"{case}: rows"].keys() == {"pailfs Python", "pailfs ATTACH"}
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("name", ["alternatives", "alternatives-tenants"])
+def test_alternatives_benchmark_compares_pailfs_with_a_local_file(tmp_path, name):
+    measurements = run_benchmark(tmp_path, name, "staleness p99", "--search-rate=1")["measurements"]
+    assert measurements["rate at a p99 of 100 ms"].keys() == {"pailfs", "local"}
+    assert measurements["cold: first answer"].keys() == {"pailfs"}
+    assert all(figure["value"] > 0 for figure in measurements["answers checked"].values())
