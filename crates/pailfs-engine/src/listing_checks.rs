@@ -34,9 +34,10 @@ impl Volume {
     /// Fails if the listing of `directory` stays empty after an object has been stored in it.
     pub(crate) async fn probe_listing(&self, directory: &str) -> Result<()> {
         let key = format!("{directory}{PROBE_PREFIX}{:016x}", self.generate_random());
-        self.store.with_opening_policy().put(&key, Bytes::from_static(b"listing")).await?;
+        let store = self.store.with_probe_writes();
+        store.with_opening_policy().put(&key, Bytes::from_static(b"listing")).await?;
         let is_listed = self.has_listed_object(directory).await;
-        self.store.start_probe_delete(vec![key]);
+        store.start_probe_delete(vec![key]);
         if is_listed? {
             return Ok(());
         }

@@ -21,6 +21,8 @@ mod limiter;
 mod platform;
 mod priority;
 mod probe;
+#[cfg(test)]
+mod probe_tests;
 mod progress;
 mod related_volumes;
 mod remote;

@@ -29,6 +29,8 @@ const KEY_WRITE_INTERVAL: Duration = Duration::from_millis(1050);
 /// The time from the headers of the second racer of a spaced race to the bodies of both.
 const SPACED_BODY_DELAY: Duration = Duration::from_millis(100);
 const SPACED_RACER_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long the delete of a probe's objects waits for its abandoned PUTs.
+const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time without a reply, [`Store::get_first_object`] tests another key.
 const BLOCKED_READ_DELAY: Duration = Duration::from_secs(2);
 /// MinIO blocks the reads of a key for 30 s if a client stops in the middle of a conditional PUT.
@@ -63,10 +65,21 @@ impl Store {
         format!("{PROBE_PREFIX}{:016x}", self.get_platform().generate_random())
     }
 
+    /// Returns a handle for one probe, whose [`Self::start_probe_delete`] first waits for the PUTs that
+    /// a duplicate or a retry has overtaken. They would otherwise create the deleted objects again.
+    pub fn with_probe_writes(&self) -> Self {
+        let mut store = self.clone();
+        store.probe_writes = Some(Default::default());
+        store
+    }
+
     /// Deletes `keys` in the background. If that fails, a later orphan sweep deletes them.
     pub fn start_probe_delete(&self, keys: Vec<String>) {
         let store = self.clone();
         let delete = self.probe_deletes.tasks.track_future(async move {
+            if let Some(writes) = &store.probe_writes {
+                writes.wait_for_outcomes(ABANDONED_WRITE_TIMEOUT).await;
+            }
             if let Err(error) = store.delete(&keys).await {
                 tracing::warn!(%error, "cannot delete the objects of a store probe");
                 *store.probe_deletes.last_error.lock() = Some(error);
@@ -107,10 +120,10 @@ impl Store {
 
     /// Returns a time that the store's clock showed at or before the end of this call.
     pub async fn read_store_time(&self) -> Result<SystemTime> {
-        let key = self.generate_probe_key();
-        self.put(&key, Bytes::from_static(b"time")).await?;
-        let probe = self.read_probe(&key).await?;
-        self.start_probe_delete(vec![key]);
+        let (store, key) = (self.with_probe_writes(), self.generate_probe_key());
+        store.put(&key, Bytes::from_static(b"time")).await?;
+        let probe = store.read_probe(&key).await?;
+        store.start_probe_delete(vec![key]);
         Ok(probe.modified_at)
     }
 
@@ -118,7 +131,8 @@ impl Store {
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         // Each race has its own key, since some stores accept only one write a second to a key.
         let mut keys = Vec::new();
-        let store = self.with_opening_policy();
+        let probe = self.with_probe_writes();
+        let store = probe.with_opening_policy();
         let throttling = CancellationToken::new();
         let has_ended = CancellationToken::new();
         let run_races = async {
@@ -152,7 +166,7 @@ impl Store {
         let races = join(run_races, run_spaced_races).boxed();
         let (result, spaced_result): (Result<()>, _) = races.await;
         keys.append(&mut spaced_keys);
-        self.start_probe_delete(keys);
+        probe.start_probe_delete(keys);
         let result = result.and(spaced_result);
         if result.is_err() {
             self.backend.set_omits_etag_quotes(false);
@@ -165,7 +179,8 @@ impl Store {
     pub(crate) async fn probe_match_of_missing_key(&self) -> Result<bool> {
         let (key, body) = (self.generate_probe_key(), Bytes::from_static(b"missing"));
         let condition = Condition::IfMatch(ETag(format!("\"{:032x}\"", 0)));
-        let store = self.with_opening_policy();
+        let probe = self.with_probe_writes();
+        let store = probe.with_opening_policy();
         match store.write(&key, &body, &condition).await {
             Err(StoreError::PreconditionFailed(_) | StoreError::NotFound(_)) => {
                 // The reply to an earlier attempt may have been lost.
@@ -175,7 +190,7 @@ impl Store {
             }
             result => drop(result?),
         }
-        self.start_probe_delete(vec![key]);
+        probe.start_probe_delete(vec![key]);
         Ok(true)
     }
 
@@ -308,7 +323,7 @@ impl Store {
         throttling: &CancellationToken,
     ) -> Result<Option<ETag>> {
         let send = || async {
-            let result = self.backend.put(key, body.clone(), condition).await;
+            let result = self.send_put(key, body.clone(), condition).await;
             // S3 answers 409 to racers that have overlapped, which needs no spaced race.
             if matches!(&result, Err(StoreError::Throttled(cause)) if !cause.starts_with("HTTP 409 "))
             {

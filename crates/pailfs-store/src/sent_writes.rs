@@ -34,14 +34,24 @@ impl SentWrites {
         condition: &Condition,
     ) -> Result<ETag> {
         self.record_outcomes();
-        let send = || {
-            let (backend, key) = (store.backend.clone(), key.to_owned());
-            let (recorded_key, body, condition) = (key.clone(), body.clone(), condition.clone());
-            let request = async move { backend.put(&key, body, &condition).await }.boxed().shared();
-            self.requests.lock().push((recorded_key, request.clone()));
-            request
-        };
+        let send = || self.send_request(store, key, body.clone(), condition);
         store.execute_write(key, body.len() as u64, send).await
+    }
+
+    /// Records one PUT, which stays open if the caller abandons it.
+    pub(crate) fn send_request(
+        &self,
+        store: &Store,
+        key: &str,
+        body: Bytes,
+        condition: &Condition,
+    ) -> Request {
+        let (backend, sent_key, condition) =
+            (store.backend.clone(), key.to_owned(), condition.clone());
+        let request =
+            async move { backend.put(&sent_key, body, &condition).await }.boxed().shared();
+        self.requests.lock().push((key.to_owned(), request.clone()));
+        request
     }
 
     /// Whether the last call of [`Self::write_object`] has sent a request for `key`.

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 
 use crate::bucket_probe::BucketProbes;
 use crate::key_pacer::WrittenKeys;
@@ -14,7 +15,8 @@ use crate::probe::ProbeDeletes;
 use crate::retry::{Call, Executor};
 use crate::{
     Backend, Condition, ETag, LatencyCounts, ListCursor, ListPage, Object, ObjectInfo, Platform,
-    Priority, Reservation, Result, RetryPolicy, SharedPriority, StoreError, StoreMetrics,
+    Priority, Reservation, Result, RetryPolicy, SentWrites, SharedPriority, StoreError,
+    StoreMetrics,
 };
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -38,6 +40,8 @@ pub struct Store {
     /// Whether `policy` applies only after the store has answered a request.
     is_policy_deferred: bool,
     pub(crate) probe_deletes: Arc<ProbeDeletes>,
+    /// The PUTs of a handle from [`Self::with_probe_writes`].
+    pub(crate) probe_writes: Option<Arc<SentWrites>>,
     /// Shared with the stores of the bucket's other volumes.
     pub(crate) bucket_probes: Option<Arc<BucketProbes>>,
 }
@@ -57,6 +61,7 @@ impl Store {
             policy: RetryPolicy::FAIL_FAST,
             is_policy_deferred: false,
             probe_deletes: Arc::default(),
+            probe_writes: None,
             bucket_probes: None,
         }
     }
@@ -288,8 +293,21 @@ impl Store {
     /// Resends the same bytes until the answer is definite. `PreconditionFailed` can therefore
     /// be the result of an earlier attempt of the same call.
     pub async fn write(&self, key: &str, body: &Bytes, condition: &Condition) -> Result<ETag> {
-        let send = || self.backend.put(key, body.clone(), condition);
+        let send = || self.send_put(key, body.clone(), condition);
         self.execute_write(key, body.len() as u64, send).await
+    }
+
+    /// Sends one request.
+    pub(crate) fn send_put<'a>(
+        &'a self,
+        key: &'a str,
+        body: Bytes,
+        condition: &'a Condition,
+    ) -> BoxFuture<'a, Result<ETag>> {
+        match &self.probe_writes {
+            Some(writes) => Box::pin(writes.send_request(self, key, body, condition)),
+            None => self.backend.put(key, body, condition),
+        }
     }
 
     /// Repeats `send`, which is one PUT of `size` bytes, until the answer is definite.

@@ -34,8 +34,12 @@ impl Platform for SeededPlatform {
     }
 }
 
+pub(crate) fn create_platform(seed: u64) -> Arc<dyn Platform> {
+    Arc::new(SeededPlatform(Instant::now(), StdRng::seed_from_u64(seed).into()))
+}
+
 fn create_executor(seed: u64) -> Executor {
-    Executor::new(Arc::new(SeededPlatform(Instant::now(), StdRng::seed_from_u64(seed).into())))
+    Executor::new(create_platform(seed))
 }
 
 fn describe_call(priority: &SharedPriority, is_write: bool) -> Call<'_> {
