@@ -4,6 +4,7 @@
 |---|---|
 | `workload` | The tenants' tables, receipts that exceed a cache, and the long query |
 | `writer_role`, `reader_role` | The load and the ingest; the requests and the long query |
+| `balancer` | Each machine's share of the requests |
 | `request_log` | The compact record of every request |
 | `counters` | The kernel's counters of a machine |
 | `recording`, `checks` | Loads a run; checks the promises and the sampled answers |

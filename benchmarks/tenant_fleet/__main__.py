@@ -4,7 +4,7 @@ import argparse
 import sys
 from functools import partial
 
-from benchmarks.tenant_fleet import counters, reader_role, writer_role
+from benchmarks.tenant_fleet import balancer, counters, reader_role, writer_role
 from benchmarks.tenant_fleet.local_run import run_locally
 from fleet import cli, faults
 from fleet.recorder import HISTORY_FILE_NAME
@@ -16,6 +16,7 @@ _OPTIONS: dict[str, cli.Option] = cli.OPTIONS | {
     "--scanners": (int, 0, "processes that run long queries; with `local`, over all machines"),
     "--scan-seconds": (float, 1200.0, "duration of a long query"),
     "--checked-share": (float, 0.005, "share of the answers that the oracle checks"),
+    "--seconds": (float, 30.0, "duration of the measurement"),
     "--mounts": (int, None, "reader machines"),
     "--rate": (float, None, "requests a second, over all machines"),
 }
@@ -40,6 +41,7 @@ def _build_parser() -> argparse.ArgumentParser:
     add_command("writer", _run_writer, cli.MACHINE_FLAGS + cli.WRITER_MACHINE_FLAGS)
     add_command("readers", _run_readers, [*cli.MACHINE_FLAGS, *_READER_FLAGS, "--scanners"])
     add_command("rate", _run_rate, ["--recorder", "--rate", "--mounts"])
+    add_command("balance", _run_balance, ["--recorder", "--seconds"])
     add_command("report", _run_report, ["--output-dir"])
     add_command("check", _run_check, ["--output-dir", "--cache-dir"])
     return parser
@@ -76,6 +78,11 @@ def _run_readers(arguments: argparse.Namespace) -> None:
 def _run_rate(arguments: argparse.Namespace) -> None:
     """Change the request rate, as the action "rate" of a schedule does."""
     faults.set_request_rate(arguments.recorder, arguments.rate, arguments.mounts)
+
+
+def _run_balance(arguments: argparse.Namespace) -> None:
+    """Measure the reader machines' CPU use, and change their shares of the rate to equalize it."""
+    print(balancer.balance_machines(arguments.recorder, arguments.seconds))
 
 
 def _run_report(arguments: argparse.Namespace) -> None:

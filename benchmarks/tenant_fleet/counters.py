@@ -13,7 +13,7 @@
 import contextlib
 import os
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from fleet.client import create_stop_event
@@ -44,6 +44,11 @@ def run_counter_sampler(recorder: Address, machine: str) -> None:
     stop_event = create_stop_event()
     start_counter_sampler(open_history(recorder, machine))
     stop_event.wait()
+
+
+def compute_busy_share(cpu_seconds: Mapping[str, float]) -> float:
+    """Return the share of time in which cores were not idle. `cpu_seconds` is by state."""
+    return 1 - (cpu_seconds["idle"] + cpu_seconds["iowait"]) / sum(cpu_seconds.values())
 
 
 def _generate_samples() -> Iterator[Record]:

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from benchmarks.tenant_fleet.counters import compute_busy_share
 from benchmarks.tenant_fleet.recording import Phase, Recording
 from benchmarks.tenant_fleet.request_tables import Row, compute_percentiles
 from zinfandel.history import Record
@@ -23,7 +24,7 @@ def describe_machine_use(recording: Recording, phase: Phase) -> Iterator[Row]:
     for kind, machines in groups.items():
         cpus = [rates["cpu_seconds"] for rates in machines]
         core_count = fmean(sum(cpu.values()) for cpu in cpus)
-        busy = [100 * (1 - (cpu["idle"] + cpu["iowait"]) / sum(cpu.values())) for cpu in cpus]
+        busy = [100 * compute_busy_share(cpu) for cpu in cpus]
         yield {
             "Machines": f"{len(machines)} {kind}",
             "CPU, %: 50%; 90%; last": compute_percentiles(busy, 50, 90, 100),

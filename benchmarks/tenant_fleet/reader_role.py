@@ -20,6 +20,7 @@ from duckdb import DuckDBPyConnection
 
 import pailfs
 from benchmarks.tenant_fleet import counters, request_log
+from benchmarks.tenant_fleet.balancer import fetch_machine_rate
 from benchmarks.tenant_fleet.request_log import RequestLog, Timing
 from benchmarks.tenant_fleet.writer_role import Progress, read_progress
 from benchmarks.traffic.options import TrafficOptions
@@ -27,7 +28,6 @@ from benchmarks.traffic.queries import Query
 from benchmarks.traffic.schedule import Scheduler
 from benchmarks.traffic.serving import MAX_QUEUE_SECONDS
 from fleet.client import Machine, ObservedHistory, create_stop_event
-from fleet.faults import fetch_machine_rate
 from fleet.reader_role import run_reader_processes
 from fleet.recorder import RecorderClient
 from fleet.sampling import start_machine_samplers, start_process_sampler
@@ -169,10 +169,10 @@ def _run_server(machine: Machine, load: ReaderLoad, index: int) -> None:
         start_machine_samplers(machine, history)
     with _open_reader(machine, history) as reader:
         server = _Server(reader, history, load.checked_share)
-        while not fetch_machine_rate(recorder):
+        while not fetch_machine_rate(recorder, machine.name):
             if stop_event.wait(_BATCH_SECONDS):
                 return
-        server.request_rate = fetch_machine_rate(recorder) / load.reader_count
+        server.request_rate = fetch_machine_rate(recorder, machine.name) / load.reader_count
         gc.freeze()
         with ThreadPoolExecutor(load.connection_count) as pool:
             futures = [
@@ -180,7 +180,9 @@ def _run_server(machine: Machine, load: ReaderLoad, index: int) -> None:
             ]
             try:
                 while not stop_event.wait(_BATCH_SECONDS):
-                    server.request_rate = fetch_machine_rate(recorder) / load.reader_count
+                    server.request_rate = (
+                        fetch_machine_rate(recorder, machine.name) / load.reader_count
+                    )
                     server.log.send_batch()
             finally:
                 stop_event.set()
@@ -190,7 +192,7 @@ def _run_server(machine: Machine, load: ReaderLoad, index: int) -> None:
 
 
 def _run_scanner(machine: Machine, scan_seconds: float) -> None:
-    """Spread each long query over `scan_seconds`. After SIGTERM, it skips its remaining waits."""
+    """Spread each long query over `scan_seconds`. SIGTERM ends it after its current statement."""
     counters.set_command_name("scanner")
     stop_event, history = create_stop_event(), machine.open_history()
     random = Random(history.process_name)
@@ -205,5 +207,6 @@ def _run_scanner(machine: Machine, scan_seconds: float) -> None:
                 queries = progress.build_workload().list_scan_queries(number, scan_seconds, random)
                 for index, query in enumerate(queries):
                     due_at = record["started_at"] + scan_seconds * index / (len(queries) - 1)
-                    stop_event.wait(due_at - read_clock())
+                    if stop_event.wait(due_at - read_clock()):
+                        break
                     request_log.send_answer(history, number, query, query.fetch_rows(connection))

@@ -101,6 +101,7 @@ class Recording:
     def _build_phases(self) -> list[Phase]:
         """Return a phase for each fault, and for each interval between faults and rate changes."""
         rates, last_arrival = self.records["rate"], float(self.requests["arrival"][-1])
+        weight_times = [record["started_at"] for record in self.records["weights"]]
         intervals = [(fault.label, fault.started_at, fault.ended_at) for fault in self.faults]
         for rewrite in self.list_successes("rewrite"):
             intervals.append(("large checkpoint", rewrite["started_at"], rewrite["ended_at"]))
@@ -113,14 +114,15 @@ class Recording:
             Phase(label, find_rate(start), start, min(end + FRESHNESS_SECONDS, last_arrival), True)
             for label, start, end in intervals
         ]
-        boundaries = [rate["started_at"] for rate in rates]
-        boundaries += [last_arrival, *(phase.started_at for phase in phases)]
-        starts = [rate["started_at"] + _SETTLING_SECONDS for rate in rates]
+        change_times = [rate["started_at"] for rate in rates] + weight_times
+        boundaries = [*change_times, last_arrival, *(phase.started_at for phase in phases)]
+        starts = [time + _SETTLING_SECONDS for time in change_times]
         for start in starts + [phase.ended_at for phase in phases]:
             end = min((time for time in boundaries if time > start), default=start)
             is_disturbed = any(item.started_at <= start < item.ended_at for item in phases)
             if end - start > _SETTLING_SECONDS and not is_disturbed:
-                phases.append(Phase("no fault", find_rate(start), start, end, False))
+                label = "weighted" if any(time < start for time in weight_times) else "equal shares"
+                phases.append(Phase(label, find_rate(start), start, end, False))
         return sorted(phases, key=lambda phase: phase.started_at)
 
 

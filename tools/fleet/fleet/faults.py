@@ -17,9 +17,9 @@ from zinfandel.history import Record, read_clock
 
 WRITER_MACHINE = "writer"
 STANDBY_MACHINE = "standby"
+INJECTOR_MACHINE = "injector"
 TIMEOUT_SECONDS = 600.0
 
-_INJECTOR_MACHINE = "injector"
 _POLL_SECONDS = 0.05
 
 
@@ -56,7 +56,7 @@ def mark_fault_start(
 
     Only `is_unreachable`, a fault between those machines and the store, relaxes a promise.
     """
-    open_history(recorder, _INJECTOR_MACHINE).append_record(
+    open_history(recorder, INJECTOR_MACHINE).append_record(
         "mark_start",
         label=label,
         machines=machines,
@@ -67,7 +67,7 @@ def mark_fault_start(
 
 def mark_fault_end(recorder: Address, label: str) -> None:
     """Record that the fault `label` has ended."""
-    history = open_history(recorder, _INJECTOR_MACHINE)
+    history = open_history(recorder, INJECTOR_MACHINE)
     history.append_record("mark_end", label=label, ended_at=read_clock())
 
 
@@ -75,15 +75,9 @@ def set_request_rate(recorder: Address, request_rate: float, machine_count: int)
     """Divide `request_rate` among `machine_count` machines whose readers follow the recorder."""
     if request_rate <= 0 or machine_count <= 0:
         raise ValueError(f"{request_rate=} and {machine_count=} must be positive")
-    open_history(recorder, _INJECTOR_MACHINE).append_record(
+    open_history(recorder, INJECTOR_MACHINE).append_record(
         "rate", request_rate=request_rate, machine_count=machine_count, started_at=read_clock()
     )
-
-
-def fetch_machine_rate(client: RecorderClient) -> float:
-    """Return each machine's part of the last `set_request_rate`, or 0 before the first."""
-    record = client.query_status(_INJECTOR_MACHINE)["records"].get("rate")
-    return record["request_rate"] / record["machine_count"] if record else 0.0
 
 
 class Injector:
@@ -161,7 +155,7 @@ class Injector:
 
     def _wait_for_mark(self, step: Step) -> None:
         self.wait_for_record(
-            _INJECTOR_MACHINE, "mark_end", lambda record: record.get("label") == step.action
+            INJECTOR_MACHINE, "mark_end", lambda record: record.get("label") == step.action
         )
 
     @contextlib.contextmanager

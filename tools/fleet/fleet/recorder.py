@@ -21,7 +21,7 @@ Address = tuple[str, int]
 
 HISTORY_FILE_NAME = "history.jsonl"
 _CLOCK_PROBE_COUNT = 20
-_TRACKED_TYPES = ("clock", "open", "rewrite", "mark_end", "rate")
+_TRACKED_TYPES = ("clock", "open", "rewrite", "mark_end", "rate", "weights", "counter_sample")
 _TRACKED_PREFIXES = tuple(f'{{"type": "{name}"'.encode() for name in _TRACKED_TYPES)
 
 
