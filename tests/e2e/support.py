@@ -87,7 +87,12 @@ def find_daemons(cache_directory):
 
 
 def read_bucket(store):
-    return {key: store.get_object(key) for key in store.list_objects()}
+    """Returns the body of each object. A running process can delete one after the listing."""
+    bodies = {}
+    for key in store.list_objects():
+        with suppress(store.s3.exceptions.NoSuchKey):
+            bodies[key] = store.get_object(key)
+    return bodies
 
 
 def write_file(path, content):

@@ -342,7 +342,9 @@ def test_import_after_a_killed_import_leaves_none_of_its_objects(store, url, cle
     source.write_bytes(generate_database_bytes(3_000, chunk_bytes=16_384))
     with store.add_rule("black_hole", method="PUT", key_contains="manifest", skip=1) as rule:
         process = start_command(cleanup, "import", source, url, "--memory-limit=16MiB")
+        # A duplicate of the first PUT also triggers the rule, before any upload.
         rule.wait_until_triggered()
+        wait_until(lambda: store.get_usage().stored_bytes > source.stat().st_size)
         process.kill()
         process.wait()
     assert get_status(url)["files"] == {}

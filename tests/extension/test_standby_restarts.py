@@ -9,7 +9,7 @@ import duckdb
 import pytest
 
 from e2e.commands import get_status
-from e2e.support import count_rows, find_daemons, wait_until
+from e2e.support import count_rows, find_daemons, read_bucket, wait_until
 from extension.attachments import attach_volume, create_attach_function, kill_process  # noqa: F401
 from testkit.store import Store
 
@@ -101,8 +101,8 @@ def test_instance_does_not_fence_its_writer_through_another_endpoint_name(url, a
 
 def copy_objects(store, url):
     """Returns the URL of a copy that has the volume id of `url`."""
-    for key in store.list_objects():
-        store.put_object(f"copy/{key}", store.get_object(key))
+    for key, body in read_bucket(store).items():
+        store.put_object(f"copy/{key}", body)
     return url.replace(store.get_url(""), store.get_url("copy/"))
 
 
@@ -163,8 +163,8 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_in_another_sto
     """The copy has the source's URL and writer id, and records that writer as replaced."""
     attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 0 AS id").close()
     with attach("writer", writer=True), Store(latency_ms=(0, 0)) as other_store:
-        for key in store.list_objects():
-            other_store.put_object(key, store.get_object(key))
+        for key, body in read_bucket(store).items():
+            other_store.put_object(key, body)
         with monkeypatch.context() as patch:
             patch.setenv("AWS_ENDPOINT_URL", other_store.get_endpoint("writer"))
             attach_volume(url, tmp_path / "copy", writer=True).close()
@@ -210,8 +210,8 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_through_a_prof
         (tmp_path / f"{profile}.credentials").write_text(content)
     attach_writer("original").execute("CREATE TABLE items AS SELECT 0 AS id").close()
     with attach_writer("original"):
-        for key in store.list_objects():
-            other_store.put_object(key, store.get_object(key))
+        for key, body in read_bucket(store).items():
+            other_store.put_object(key, body)
         attach_writer("copy").close()
         successor = start_python("""
             writer = pailfs.open_writer(url)

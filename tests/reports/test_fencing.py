@@ -126,7 +126,8 @@ def test_ambiguous_put_neither_loses_nor_repeats_a_commit(
                 client.run_query(build_insert(label, row_count))
             client.run_query("CHECKPOINT")
         expected_counts |= counts
-        if not rule.get_status().triggered_count:
+        # A duplicate can end the selected PUT before that has reached its fault.
+        if rule.get_status().matched_count <= put_index:
             break
         rule.wait_until_completed()
         assert inspect_bucket(count_rows_by_label) == expected_counts

@@ -54,6 +54,8 @@ class _ServerGroup(ExitStack):
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                # The scheduler divides a saturated CPU among sessions, and each daemon has its own.
+                start_new_session=True,
             )
         self.callback(stop_process, process)
         return process
