@@ -50,8 +50,11 @@ def write_chunks(path, indexes):
 
 
 def count_log_bytes(store, prefix=""):
-    """Returns the bytes of data that the default client has downloaded and uploaded."""
-    rows = store.get_counters(client="default", key_contains=f"{prefix}logs/")
+    """Returns the bytes of data that the default client has downloaded and uploaded.
+
+    Hedged requests are excluded, since a slow store causes them.
+    """
+    rows = store.get_counters(client="default", key_contains=f"{prefix}logs/", is_duplicate=False)
     return sum(row.response_bytes for row in rows), sum(row.request_bytes for row in rows)
 
 

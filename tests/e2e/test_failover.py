@@ -109,14 +109,14 @@ def test_standby_downloads_the_wal_before_it_takes_over(store, writer, start_sta
             "INSERT INTO hashes SELECT hash(random()), hash(random()) FROM range(100_000)"
         )
 
-    def count_downloaded_bytes():
-        rows = store.get_counters(client="standby", operation="GetObject", key_contains="logs/")
-        return sum(row.response_bytes for row in rows)
+    def count_downloaded_bytes(**filters):
+        filters |= {"client": "standby", "operation": "GetObject", "key_contains": "logs/"}
+        return sum(row.response_bytes for row in store.get_counters(**filters))
 
     wait_until(lambda: count_downloaded_bytes() > 4_500_000)
     os.kill(get_daemon_pid(writer), signal.SIGKILL)
     assert standby.read_line() == "2"
-    assert count_downloaded_bytes() < 6_000_000
+    assert count_downloaded_bytes(is_duplicate=False) < 6_000_000
 
 
 def test_error_names_the_live_writer_on_each_route(url, writer, tmp_path):

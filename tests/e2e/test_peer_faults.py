@@ -25,6 +25,7 @@ from e2e.peer_support import (
     wait_for_status,
 )
 from e2e.support import wait_until, write_file
+from testkit.ports import reserve_port
 
 pytestmark = pytest.mark.requires("openssl")
 
@@ -62,9 +63,9 @@ def test_the_second_owner_replaces_a_failed_one(start_peer, fault):
 
 @pytest.mark.parametrize("has_old_disk", [False, True])
 def test_a_restarted_owner_serves_the_current_content(writer_mount, start_peer, has_old_disk):
-    owner = start_peer("owner")
+    address = f"127.0.0.1:{reserve_port()}"
+    owner = start_peer("owner", f"--peer-address={address}")
     wait_for_preload([owner], SHARED_BYTES)
-    address = get_peer_status(owner)["address"]
     client = start_peer("client", *NO_CACHE)
     wait_for_members([client], 2)
     owner.close()

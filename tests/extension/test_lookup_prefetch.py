@@ -90,8 +90,10 @@ def pause_statement(store, connection, statement, request_count):
         yield future
 
 
-def count_downloaded_blocks(store):
-    return sum(row.response_bytes for row in store.get_counters(client="cold")) / (256 << 10)
+def count_downloaded_blocks(store, is_duplicate=False):
+    """Excludes hedged requests by default, since a paused or slow store causes them."""
+    rows = store.get_counters(client="cold", is_duplicate=is_duplicate)
+    return sum(row.response_bytes for row in rows) / (256 << 10)
 
 
 @pytest.mark.parametrize("is_writer", [False, True], ids=["reader", "writer"])
@@ -247,7 +249,7 @@ def test_indexes_and_columns_of_repeated_lookups_are_preloaded(store, attach_col
     for _ in range(4):
         connection.execute(f"SELECT a FROM items WHERE id = {build_key_list([0])}").fetchall()
     # That key has about 7 blocks. `id` and `a` have 32 in all, and the index has more than 20.
-    wait_until(lambda: count_downloaded_blocks(store) > 45)
+    wait_until(lambda: count_downloaded_blocks(store, is_duplicate=None) > 45)
     query = f"SELECT a FROM items WHERE id IN ({SPREAD_KEYS})"
     assert connection.execute(query).fetchall() == local.execute(query).fetchall()
     assert count_downloaded_blocks(store) < 100
@@ -259,6 +261,6 @@ def test_part_of_an_index_that_exceeds_the_cache_is_preloaded(store, attach_cold
     for _ in range(4):
         connection.execute(f"SELECT id FROM items WHERE id = {build_key_list([0])}").fetchall()
     # Half of the cache is 44 blocks. `id` has 16, and the index has more than 44.
-    wait_until(lambda: count_downloaded_blocks(store) > 22)
+    wait_until(lambda: count_downloaded_blocks(store, is_duplicate=None) > 22)
     query = f"SELECT id FROM items WHERE id IN ({SPREAD_KEYS})"
     assert connection.execute(query).fetchall() == local.execute(query).fetchall()

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
+use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH, RANGE};
 use http::{Method, Request};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ pub struct RequestSummary {
     /// The decoded object key, or the prefix of a listing.
     pub key: String,
     pub is_conditional: bool,
+    /// The client, method, URI and range, which a hedged request shares with its original.
+    pub identity: String,
 }
 
 impl RequestSummary {
@@ -66,7 +68,9 @@ impl RequestSummary {
             .into_iter()
             .any(has_header);
         let (client, method) = (client.to_owned(), request.method().clone());
-        Self { client, method, operation, key, is_conditional }
+        let range = request.headers().get(RANGE);
+        let identity = format!("{client} {method} {} {range:?}", request.uri());
+        Self { client, method, operation, key, is_conditional, identity }
     }
 
     /// Returns the key, with its last segment replaced by `*` if that segment contains a digit.

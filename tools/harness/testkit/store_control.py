@@ -39,12 +39,16 @@ class RuleStatus:
 
 @dataclass(frozen=True)
 class CounterRow:
-    """The totals of one client, operation, status and key class. Status 0 is no response."""
+    """The totals of one client, operation, status and key class. Status 0 is no response.
+
+    A duplicate has arrived while an identical request was running, as a hedged request does.
+    """
 
     client: str
     operation: str
     status: int
     key_class: str
+    is_duplicate: bool
     request_count: int
     request_bytes: int
     response_bytes: int
@@ -187,6 +191,7 @@ class StoreControl:
         operation: str | None = None,
         status: int | None = None,
         key_contains: str = "",
+        is_duplicate: bool | None = None,
     ) -> list[CounterRow]:
         """Returns the counter rows that match. `key_contains` is a substring of the key class."""
         rows = (CounterRow(**row) for row in self.send_command("get_counters")["counters"])
@@ -197,6 +202,7 @@ class StoreControl:
             and operation in (None, row.operation)
             and status in (None, row.status)
             and key_contains in row.key_class
+            and is_duplicate in (None, row.is_duplicate)
         ]
 
     def count_requests(self, **filters: Any) -> int:

@@ -12,7 +12,7 @@ use http_body_util::StreamBody;
 use s3s::{Body, StdError};
 use tokio::time::Instant;
 
-use crate::counters::Totals;
+use crate::counters::{RunningRequest, Totals};
 
 /// The resolution of the Tokio timer. A shorter sleep would take at least this long.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
@@ -46,10 +46,12 @@ pub fn limit_bandwidth(body: Body, bandwidth: u64) -> impl Stream<Item = Chunk> 
 }
 
 /// Limits the bandwidth of the body of `response`, and adds the bytes sent to `totals`.
+/// `request` is dropped with the body.
 pub fn meter_response(
     mut response: Response<Body>,
     bandwidth: u64,
     totals: Arc<Totals>,
+    request: RunningRequest,
 ) -> Response<Body> {
     if response.body().is_end_stream() {
         return response;
@@ -57,7 +59,10 @@ pub fn meter_response(
     set_content_length(&mut response);
     response.map(|body| {
         let chunks = limit_bandwidth(body, bandwidth);
-        build_body(chunks.inspect_ok(move |chunk| totals.add_response_bytes(chunk.len())))
+        build_body(chunks.inspect_ok(move |chunk| {
+            let _request = &request;
+            totals.add_response_bytes(chunk.len());
+        }))
     })
 }
 

@@ -68,6 +68,7 @@ struct Exchange {
 
 impl Exchange {
     async fn serve_request(mut self, request: Request<Body>) {
+        let running = self.emulator.counters.start_request(&self.summary);
         let rule = self.emulator.rules.select_rule(&self.summary);
         self.delay_one_way().await;
         let outcome = match (&rule, self.link.refusal.take()) {
@@ -80,15 +81,14 @@ impl Exchange {
         self.delay_one_way().await;
 
         let status = outcome.as_ref().map_or(0, |response| response.status().as_u16());
-        let totals =
-            self.emulator.counters.record_request(&self.summary, status, self.request_bytes);
+        let counters = &self.emulator.counters;
+        let totals = counters.record_request(&self.summary, &running, status, self.request_bytes);
         if let Some(rule) = rule {
             rule.record_completion();
         }
         if let Some(sender) = self.sender {
-            let bandwidth = self.link.bandwidth;
-            let _ =
-                sender.send(outcome.map(|response| meter_response(response, bandwidth, totals)));
+            let meter = |response| meter_response(response, self.link.bandwidth, totals, running);
+            let _ = sender.send(outcome.map(meter));
         }
     }
 

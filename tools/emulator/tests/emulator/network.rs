@@ -87,7 +87,7 @@ async fn counters_attribute_requests_to_listeners_and_omit_the_bypass() {
     }
     let expected = json!({"counters": [{
         "client": "named", "operation": "GetObject", "status": 206, "key_class": "v/log/*",
-        "request_count": 2, "request_bytes": 0, "response_bytes": 8,
+        "request_count": 2, "request_bytes": 0, "response_bytes": 8, "is_duplicate": false,
     }]});
     assert_eq!(proxy.send_command(json!({"command": "get_counters"})).await, expected);
 
@@ -95,7 +95,28 @@ async fn counters_attribute_requests_to_listeners_and_omit_the_bypass() {
     put_object(&named, "v/head", "abc", PutMode::Create).await.unwrap();
     let expected = json!({"counters": [{
         "client": "named", "operation": "PutObject", "status": 200, "key_class": "v/head",
-        "request_count": 1, "request_bytes": 3, "response_bytes": 0,
+        "request_count": 1, "request_bytes": 3, "response_bytes": 0, "is_duplicate": false,
     }]});
     assert_eq!(proxy.send_command(json!({"command": "get_counters"})).await, expected);
+}
+
+#[tokio::test]
+async fn a_request_is_a_duplicate_only_while_its_original_runs() {
+    let server = Server::start();
+    let client = server.create_client("a");
+    let put = async |key, body| put_object(&client, key, body, PutMode::Overwrite).await.unwrap();
+    let rule = server.add_rule(json!({"action": "pause", "count": 1})).await;
+    tokio::join!(put("v/1", "a"), async {
+        server.wait_for_rule(&rule, "triggered_count").await;
+        put("v/1", "duplicate").await;
+        put("v/2", "b").await;
+        server.release_rule(&rule).await;
+    });
+    put("v/1", "c").await;
+    let result = server.send_command(json!({"command": "get_counters"})).await;
+    let rows = result["counters"].as_array().unwrap();
+    for (is_duplicate, expected_bytes) in [(false, 3), (true, 9)] {
+        let row = rows.iter().find(|row| row["is_duplicate"] == is_duplicate).unwrap();
+        assert_eq!(row["request_bytes"], expected_bytes);
+    }
 }
