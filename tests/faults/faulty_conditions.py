@@ -30,6 +30,6 @@ def start_faulty_proxy(cluster, mode):
             return reply
         key = unquote(request.path).removeprefix(f"/{store.bucket}/")
         result = store.s3.put_object(Bucket=store.bucket, Key=key, Body=request.body)
-        return 200, {"etag": result["ETag"]}, b""
+        return 200, {"etag": result["ETag"], "x-goog-generation": 1}, b""
 
     return cluster.cleanup.enter_context(MockServer(handle_request)).endpoint

@@ -145,8 +145,8 @@ def check_refused_writer_mounts(cluster, ingest):
     assert "not empty" in run_refused_mount(cluster.url, ingest.mount.cache_directory)
     assert "inside the volume" in run_refused_mount(f"{cluster.url}/nested", mountpoint)
     for mode in ("ignore", "non_atomic"):
-        endpoint = start_faulty_proxy(cluster, mode)
-        assert "condition" in run_refused_mount(cluster.url, mountpoint, AWS_ENDPOINT_URL=endpoint)
+        variables = {cluster.store.endpoint_variable: start_faulty_proxy(cluster, mode)}
+        assert "condition" in run_refused_mount(cluster.url, mountpoint, **variables)
 
 
 def check_status_without_a_store_or_a_mount(cluster):

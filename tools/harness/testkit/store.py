@@ -63,6 +63,7 @@ class Store(StoreControl):
         self.kind = kind or os.environ.get("PAILFS_TEST_STORE", "emulator")
         if self.kind not in STORE_KINDS:
             raise ValueError(f"store kind must be one of {STORE_KINDS}, got {self.kind!r}")
+        self.endpoint_variable = "GOOGLE_BASE_URL" if self.kind == "gcs" else "AWS_ENDPOINT_URL"
         self._arguments = [
             # A process that outlives its store must not reach a later one that reuses the port.
             f"--listen={generate_loopback_host()}:0",
@@ -123,7 +124,7 @@ class Store(StoreControl):
         """Returns the variables that make a process the client `client_name`."""
         if self.kind == "gcs":
             endpoint = self.get_endpoint(client_name)
-            return {"GOOGLE_BASE_URL": endpoint, "CLOUDSDK_AUTH_ACCESS_TOKEN": SECRET_KEY}
+            return {self.endpoint_variable: endpoint, "CLOUDSDK_AUTH_ACCESS_TOKEN": SECRET_KEY}
         return {
             "AWS_ACCESS_KEY_ID": ACCESS_KEY,
             "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
