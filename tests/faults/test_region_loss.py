@@ -24,7 +24,9 @@ def export_files(cluster, *options):
 
 
 def test_promises_hold_through_the_loss_of_the_source_and_a_promotion(cluster, tmp_path):
-    west_store = cluster.cleanup.enter_context(Store(bucket="west-bucket"))
+    # The follower has one endpoint for gs://, so its target is then on S3.
+    west_kind = "emulator" if cluster.store.kind == "gcs" else None
+    west_store = cluster.cleanup.enter_context(Store(bucket="west-bucket", kind=west_kind))
     (tmp_path / "west").mkdir()
     west = dataclasses.replace(
         cluster, store=west_store, directory=tmp_path / "west", processes=[], mounts=[]

@@ -9,6 +9,9 @@ use bytes::Bytes;
 
 use crate::{Result, VolumeUrl};
 
+/// The limit of S3's DeleteObjects.
+pub(crate) const MAX_KEYS_PER_DELETE: usize = 1000;
+
 /// An opaque object revision. Equal bodies can have equal ETags.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ETag(pub String);
@@ -75,8 +78,13 @@ pub trait Backend: Send + Sync + 'static {
     /// Writes `key`. Fails with `PreconditionFailed` if `condition` is false.
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag>;
 
-    /// Deletes at most 1,000 keys. A missing key counts as deleted.
+    /// Deletes at most [`Self::get_max_keys_per_delete`] keys. A missing key counts as deleted.
     async fn delete(&self, keys: &[String]) -> Result<()>;
+
+    /// Returns how many keys one call of [`Self::delete`] can have.
+    fn get_max_keys_per_delete(&self) -> usize {
+        MAX_KEYS_PER_DELETE
+    }
 
     /// Lists one page of the keys that start with `prefix`.
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage>;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+use crate::backend::MAX_KEYS_PER_DELETE;
 use crate::bucket_probe::BucketProbes;
 use crate::key_pacer::WrittenKeys;
 use crate::probe::ProbeDeletes;
@@ -19,7 +20,6 @@ use crate::{
     StoreMetrics,
 };
 
-const MAX_KEYS_PER_DELETE: usize = 1000;
 /// A store sends no byte of its reply before it has deleted every key.
 const DELETE_TIMEOUT_PER_KEY: Duration = Duration::from_millis(50);
 /// The approximate size of a full page of a listing or of a full bulk delete.
@@ -345,7 +345,7 @@ impl Store {
 
     /// Deletes `keys`. A missing key counts as deleted.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
-        for batch in keys.chunks(MAX_KEYS_PER_DELETE) {
+        for batch in keys.chunks(self.backend.get_max_keys_per_delete()) {
             let size = PAGE_BYTES * batch.len() as u64 / MAX_KEYS_PER_DELETE as u64;
             let mut call = self.describe_page_call(true, size);
             call.written = self.describe_keys(batch);

@@ -28,6 +28,9 @@ use crate::{ETag, ListCursor, ListPage, Result, StoreConnection, StoreError, Vol
 const DEFAULT_ENDPOINT: &str = "https://storage.googleapis.com";
 /// The variable of `object_store`, and that of Google's libraries. The first takes precedence.
 const ENDPOINT_VARIABLES: [&str; 2] = ["GOOGLE_BASE_URL", "STORAGE_EMULATOR_HOST"];
+/// The limit of one batch request. `object_store` would send 1,000 keys as ten simultaneous batches,
+/// which is a new bucket's whole write rate, and one throttled key would repeat them all.
+const MAX_BATCH_SIZE: usize = 100;
 
 struct Client {
     objects: GoogleCloudStorage,
@@ -92,6 +95,10 @@ impl RemoteClient for Client {
 
     fn get_endpoint(&self) -> &str {
         &self.endpoint
+    }
+
+    fn get_max_keys_per_delete(&self) -> usize {
+        MAX_BATCH_SIZE
     }
 
     fn limits_key_writes(&self) -> bool {

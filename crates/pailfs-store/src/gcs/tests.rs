@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::*;
-use crate::{Backend, Condition};
+use crate::{Backend, Condition, Store, SystemPlatform};
 
 const STORE_HOST: &str = "store.invalid";
 const OBJECT_HEADERS: [(&str, &str); 4] = [
@@ -89,6 +89,18 @@ async fn connect_with_static_token() -> (MockService, RemoteBackend) {
     let service = MockService::default();
     let backend = service.connect_backend(TokenOrigin::Static("token".into())).await.unwrap();
     (service, backend)
+}
+
+/// Returns the reply to a batch in which each of `key_count` deletes has `status` and `message`.
+fn format_batch_reply(key_count: usize, status: &str, message: &str) -> String {
+    let error = json!({ "error": { "message": message } });
+    let format_part = |index| {
+        format!(
+            "--b\r\nContent-Type: application/http\r\nContent-ID: <response-x+{index}>\r\n\r\n\
+             HTTP/1.1 {status}\r\n\r\n{error}\r\n"
+        )
+    };
+    String::from_iter((0..key_count).map(format_part)) + "--b--\r\n"
 }
 
 fn format_token_reply(token: &str) -> String {
@@ -178,15 +190,21 @@ async fn result_for_one_object_of_a_batch_is_classified() {
             "Err(Rejected(\"the object",
         ),
     ] {
-        let error = json!({ "error": { "message": message } });
-        let reply = format!(
-            "--b\r\nContent-Type: application/http\r\nContent-ID: <response-x+0>\r\n\r\n\
-             HTTP/1.1 {status}\r\n\r\n{error}\r\n--b--\r\n"
-        );
-        service.set_replies(STORE_HOST, &[(200, &reply)]);
+        service.set_replies(STORE_HOST, &[(200, &format_batch_reply(1, status, message))]);
         let result = format!("{:?}", backend.delete(&["name: 404 Not Found x".into()]).await);
         assert!(result.starts_with(expected), "status={status}, result={result}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_delete_repeats_only_its_batch() {
+    let (service, backend) = connect_with_static_token().await;
+    let deleted = format_batch_reply(100, "204 No Content", "");
+    let throttled = format_batch_reply(100, "429 Too Many Requests", "Too many object mutations");
+    service.set_replies(STORE_HOST, &[(200, &deleted), (200, &throttled), (200, &deleted)]);
+    let store = Store::new(Arc::new(backend), Arc::new(SystemPlatform::default()));
+    store.delete(&Vec::from_iter((0..300).map(|index| index.to_string()))).await.unwrap();
+    assert_eq!((service.requests.lock().len(), store.count_key_refusals()), (4, 1));
 }
 
 #[tokio::test(start_paused = true)]

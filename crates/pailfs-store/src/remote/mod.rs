@@ -20,6 +20,7 @@ use object_store::client::{HttpClient, HttpConnector};
 use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 
+use crate::backend::MAX_KEYS_PER_DELETE;
 use crate::url::parse_key;
 use crate::{
     Backend, Condition, ETag, ListCursor, ListPage, Object, Result, StoreError, VolumeUrl,
@@ -46,6 +47,11 @@ pub(crate) trait RemoteClient: Send + Sync + 'static {
     /// The inverse of [`Self::build_etag`].
     fn split_etag(&self, etag: &ETag) -> UpdateVersion {
         UpdateVersion { e_tag: Some(etag.0.clone()), version: None }
+    }
+
+    /// See [`Backend::get_max_keys_per_delete`].
+    fn get_max_keys_per_delete(&self) -> usize {
+        MAX_KEYS_PER_DELETE
     }
 
     /// See [`Backend::limits_key_writes`].
@@ -178,6 +184,10 @@ impl Backend for RemoteBackend {
             }
         }
         Ok(())
+    }
+
+    fn get_max_keys_per_delete(&self) -> usize {
+        self.client.get_max_keys_per_delete()
     }
 
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
