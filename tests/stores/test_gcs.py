@@ -3,6 +3,7 @@
 import base64
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
@@ -34,10 +35,10 @@ def test_commands_and_branches(store, tmp_path):
     run_successfully("branch", "create", url, branch_url)
     run_successfully("copy", branch_url, copy_url)
     assert export_files(copy_url, tmp_path / "exported") == {"x.duckdb": content}
+    probe_key = f"branch/probes/{0:016x}"
+    store.put_object(probe_key, b"abandoned")
     run_successfully("delete", branch_url, "--yes")
-    assert [key for key in store.list_objects("branch/") if "/leases/" not in key] == [
-        "branch/manifest"
-    ]
+    assert store.list_objects(probe_key) == {}
 
 
 def test_commit_whose_reply_is_lost_is_applied_once_and_a_takeover_fences(store):
@@ -56,13 +57,16 @@ def test_commit_whose_reply_is_lost_is_applied_once_and_a_takeover_fences(store)
 
 
 def test_new_generation_of_the_same_manifest_ends_the_writer(store):
-    """Its ETag is unchanged, so polls get 304. The writer cannot tell it from a rollback."""
+    """The writer cannot tell a rewrite from a manifest that is put back after a takeover."""
     url, key = store.get_url(), "volume/manifest"
-    with pailfs.open_writer(url) as writer:
+    with pailfs.open_writer(url) as writer, ThreadPoolExecutor() as pool:
         writer.execute(CREATE_ITEMS)
-        store.put_object(key, store.get_object(key))
-        with pytest.raises(duckdb.Error, match=r"overwritten|rolled back"):
-            writer.execute("INSERT INTO items VALUES (1)")
+        with store.add_rule("pause", method="PUT", key_contains=key) as rule:
+            commit = pool.submit(writer.execute, "INSERT INTO items VALUES (1)")
+            rule.wait_until_triggered()
+            store.put_object(key, store.get_object(key))
+        with pytest.raises(duckdb.Error, match="overwritten"):
+            commit.result()
     with pailfs.open_writer(url) as writer:
         assert count_rows(writer) == 1
 
