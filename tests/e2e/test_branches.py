@@ -86,6 +86,30 @@ def test_versions_of_a_sibling_or_of_a_deleted_branch_are_refused(
             count_rows(reader, min_version=version)
 
 
+def test_unrelated_branches_in_one_series_refuse_each_others_versions(
+    store, url, branch_url, writer, open_reader, open_writer
+):
+    # Equal tombstones make both creations choose the same series.
+    other_url, other_parent_url = store.get_url("other"), store.get_url("other-parent")
+    run_successfully("branch", "create", url, branch_url)
+    run_successfully("delete", branch_url, "--yes")
+    store.put_object("other/manifest", store.get_object("branch/manifest"))
+    with open_writer(other_parent_url) as other_writer:
+        other_writer.execute("CREATE TABLE items (id BIGINT)")
+    versions = {
+        target: int(run_successfully("branch", "create", parent, target).split()[-1])
+        for parent, target in [(url, branch_url), (other_parent_url, other_url)]
+    }
+    (lower_url, lower), (higher_url, higher) = sorted(versions.items(), key=lambda item: item[1])
+    assert lower // 10**12 == higher // 10**12
+    assert_refusal(open_reader(lower_url), higher)
+    # A nested branch has the same limits for the versions of its parent.
+    run_successfully("branch", "create", higher_url, nested_url := store.get_url("nested"))
+    for reader in open_reader(higher_url), open_reader(nested_url):
+        count_rows(reader, min_version=higher)
+        assert_refusal(reader, lower)
+
+
 def test_concurrent_creations_get_distinct_version_ranges(
     store, url, branch_url, writer, open_reader, cleanup
 ):

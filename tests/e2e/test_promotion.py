@@ -37,6 +37,8 @@ def test_promotion_keeps_one_version_and_refuses_the_later_ones(regions, writer,
         assert count_rows(west_reader, min_version=new_version) == 7
         assert count_rows(west_reader, min_version=kept_version) == 7
         assert_refusal(west_reader, lost_version)
+        # Another promoted replica can have drawn the same series.
+        assert_refusal(west_reader, new_version - new_version % 10**12)
         # The source's writer has not been fenced.
         assert_refusal(west_reader, insert_row(writer))
     assert_refusal(regions.open_reader("east"), new_version)

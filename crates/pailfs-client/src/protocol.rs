@@ -360,6 +360,8 @@ pub struct Freshness {
     pub volume_id: u64,
     /// The latest version.
     pub version: u64,
+    /// The volume's first version in the series of `version`.
+    pub first_version: u64,
     /// Whether the store answers requests.
     pub is_reachable: bool,
     /// How long ago the newest of the failed polls was sent.

@@ -44,6 +44,7 @@ fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Durati
     Freshness {
         volume_id: latest.get_manifest().volume_id.0,
         version: freshness.version.0,
+        first_version: snapshots.get_latest().first_version.0,
         is_reachable: snapshots.get_reader().is_store_reachable(),
         follower_outage_age: follower_outage.map(|outage| now - outage.polled_at),
         failed_poll_age: failed_poll_time.map(|time| now - time),

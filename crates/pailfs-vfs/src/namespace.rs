@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use pailfs_duckdb::version_series::is_same_series;
 use pailfs_engine::format::{Envelope, Format, Manifest, decode_value, encode_value};
 use pailfs_engine::{ChunkKey, FileId};
 use serde::{Deserialize, Serialize};
@@ -110,6 +111,9 @@ pub struct Namespace {
     /// Each has another [series](pailfs_duckdb::version_series). Format 1 stores none.
     #[serde(skip)]
     pub source_versions: Vec<u64>,
+    /// The [`Manifest::first_version`] of each volume in `source_versions` that has one.
+    #[serde(skip)]
+    pub source_first_versions: Vec<u64>,
     /// The branch whose version `source_versions[0]` these files are. Any later sync clears it.
     #[serde(skip)]
     pub published_branch_id: Option<u64>,
@@ -157,6 +161,18 @@ impl Namespace {
     pub(crate) fn delete_all_files(&self) -> (Self, BTreeMap<FileId, u64>) {
         let truncations = self.list_file_ids().map(|file_id| (file_id, 0)).collect();
         (Self { next_file_id: self.next_file_id, ..Self::default() }, truncations)
+    }
+
+    /// Removes the source that has the series of `version`.
+    pub(crate) fn remove_source_series(&mut self, version: u64) {
+        self.source_versions.retain(|&other| !is_same_series(other, version));
+        self.remove_unused_first_versions();
+    }
+
+    /// Keeps only the `source_first_versions` whose series is in `source_versions`.
+    pub(crate) fn remove_unused_first_versions(&mut self) {
+        let is_used = |&first: &u64| self.source_versions.iter().any(|&v| is_same_series(first, v));
+        self.source_first_versions.retain(is_used);
     }
 
     /// Returns the files that can have chunks, including the unlinked ones.

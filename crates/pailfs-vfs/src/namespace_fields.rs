@@ -22,6 +22,8 @@ pub(crate) struct NamespaceFields {
     source_versions: Vec<u64>,
     #[prost(fixed64, optional, tag = "45")]
     published_branch_id: Option<u64>,
+    #[prost(uint64, repeated, tag = "46")]
+    source_first_versions: Vec<u64>,
 }
 
 impl TaggedRecord for NamespaceFields {
@@ -74,6 +76,7 @@ impl NamespaceFields {
             unlinked_files: namespace.unlinked_files.iter().map(|file_id| file_id.0).collect(),
             hints: hints.collect(),
             source_versions: namespace.source_versions.clone(),
+            source_first_versions: namespace.source_first_versions.clone(),
             published_branch_id: namespace.published_branch_id,
         }
     }
@@ -99,6 +102,7 @@ impl NamespaceFields {
             unlinked_files: self.unlinked_files.into_iter().map(FileId).collect(),
             hints: hints.collect::<Result<_>>()?,
             source_versions: self.source_versions,
+            source_first_versions: self.source_first_versions,
             published_branch_id: self.published_branch_id,
         })
     }

@@ -244,7 +244,7 @@ impl Follower {
         let mut polled_version = 0;
         loop {
             let newest_version = state.freshness.latest_version.max(state.status.version);
-            if is_foreign_version(requirements.min_version, newest_version) {
+            if state.freshness.needs_version_check(requirements.min_version, newest_version) {
                 let bound = state.freshness.get_staleness_bound();
                 requirements.min_version =
                     self.poll_daemon(&mut state, requirements, bound, arrived_at)?;

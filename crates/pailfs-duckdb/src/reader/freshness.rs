@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use pailfs_client::{Error, ErrorKind, FreshnessReport, Result};
 
+use crate::version_series::{is_foreign_version, is_own_version};
+
 /// The promise is 15 s. The remainder covers the time before a request reads the clock.
 pub(super) const FRESHNESS_BOUND: Duration = Duration::from_secs(14);
 /// How long a report that the bucket is unreachable is valid.
@@ -54,6 +56,8 @@ fn refuse_staleness(
 pub(super) struct FreshnessLog {
     /// The daemon's latest version.
     pub latest_version: u64,
+    /// The volume's first version in the series of `latest_version`.
+    first_version: u64,
     /// Each version includes every sync that completed before its time.
     confirmations: BTreeMap<u64, Duration>,
     last_report_at: Duration,
@@ -80,6 +84,7 @@ impl FreshnessLog {
         if *measured_at >= self.last_report_at || freshness.version > self.latest_version {
             self.last_report_at = *measured_at;
             self.latest_version = freshness.version;
+            self.first_version = freshness.first_version;
             self.is_unreachable = !freshness.is_reachable;
             let is_outage = !freshness.is_reachable
                 && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
@@ -94,6 +99,12 @@ impl FreshnessLog {
             let lease_remaining = freshness.lease_remaining.unwrap_or(Duration::MAX);
             self.lease_ends_at = measured_at.saturating_add(lease_remaining);
         }
+    }
+
+    /// Whether only the daemon can decide if `newest_version` has the commit `min_version`.
+    pub fn needs_version_check(&self, min_version: u64, newest_version: u64) -> bool {
+        is_foreign_version(min_version, newest_version)
+            || (min_version != 0 && !is_own_version(min_version, self.first_version))
     }
 
     /// Forgets the versions before `current_version`, except those that `is_used` selects.
@@ -222,6 +233,7 @@ mod tests {
             volume_id: 1,
             version: 7,
             is_reachable,
+            first_version: 0,
             follower_outage_age: None,
             failed_poll_age: (!is_reachable).then_some(Duration::ZERO),
             staleness: vec![(7, Duration::from_secs(staleness))],

@@ -1,5 +1,6 @@
 //! Creating a branch. No step depends on the size of the volume.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub struct BranchPlan {
 pub struct BranchStart {
     /// At least [`BranchPlan::get_min_version`].
     pub version: Version,
+    /// Contains `version`, and must contain the first version of no other branch of the parent.
+    pub reserved_versions: RangeInclusive<u64>,
     /// See [`Manifest::metadata`].
     pub metadata: Bytes,
     /// See [`Base::files_digest`].
@@ -66,7 +69,7 @@ impl BranchPlan {
         prefix: String,
         start: BranchStart,
     ) -> (Manifest, Pin) {
-        let BranchStart { version, metadata, files_digest } = start;
+        let BranchStart { version, metadata, files_digest, .. } = start;
         let pin = Pin {
             parent_id: source.volume_id,
             origin: source.get_origin(),
@@ -85,6 +88,7 @@ impl BranchPlan {
             volume_id: pin.branch_id,
             version,
             sync_version: version,
+            first_version: Some(version),
             epoch: self.compute_epoch(source),
             writer_id: WriterId::with_heartbeats(self.branch.generate_random()),
             writer_host: self.branch.host.clone(),
@@ -155,10 +159,14 @@ impl Volume {
         Ok(BranchPlan { branch, prefix: prefix.into(), condition, tombstone, sibling_versions })
     }
 
-    /// Fails if a collector would not find `pin`. Returns whether no other pin has its first version.
-    async fn check_pin_listed(&self, pin: &Pin) -> Result<bool> {
+    /// Fails if a collector would not find `pin`. Returns whether no other pin starts in `reserved_versions`.
+    async fn check_pin_listed(
+        &self,
+        pin: &Pin,
+        reserved_versions: RangeInclusive<u64>,
+    ) -> Result<bool> {
         let mut pins = self.list_pins().await?;
-        pins.retain(|listed| listed.first_version == pin.first_version);
+        pins.retain(|listed| reserved_versions.contains(&listed.first_version.0));
         if pins.iter().any(|listed| listed.branch_id == pin.branch_id) {
             return Ok(pins.len() == 1);
         }
@@ -193,12 +201,13 @@ impl Volume {
     }
 
     /// Stores `pin` for `source`. Returns its ETag and the volume's settings once a branch can rely on it,
-    /// or `None` if another pin has the same first version.
+    /// or `None` if another pin starts in `reserved_versions`.
     async fn store_pin(
         &self,
         source: &Head,
         pin: &Pin,
         record: &PinRecord,
+        reserved_versions: RangeInclusive<u64>,
     ) -> Result<Option<(ETag, Settings)>> {
         let (manifest, key) = (source.snapshot.get_manifest(), pin.format_key());
         let put_pin = async {
@@ -215,8 +224,10 @@ impl Volume {
         )
         .await;
         let (etag, (newest, ())) = (stored?, checked?);
-        let confirm =
-            try_join(self.invalidate_deletions(source, &newest), self.check_pin_listed(pin));
+        let confirm = try_join(
+            self.invalidate_deletions(source, &newest),
+            self.check_pin_listed(pin, reserved_versions),
+        );
         let (settings, is_unique) = confirm.await?;
         Ok(is_unique.then_some((etag, settings)))
     }
@@ -231,7 +242,7 @@ impl Manifest {
 
 impl Head {
     /// Creates the branch of `plan` at this version, and returns its first manifest, or `None` if a
-    /// concurrent creation has chosen `start.version` too. The reader must stay open during the call.
+    /// concurrent creation has chosen one of `start.reserved_versions`. The reader must stay open during the call.
     pub async fn create_branch(
         &self,
         plan: &BranchPlan,
@@ -249,6 +260,7 @@ impl Head {
             )));
         }
         assert!(start.version >= plan.get_min_version(source), "`start.version` is too low");
+        let reserved_versions = start.reserved_versions.clone();
         let (mut manifest, pin) =
             plan.build_manifest(source, parent.store.get_url()?.prefix.clone(), start);
         let record = PinRecord {
@@ -262,7 +274,8 @@ impl Head {
         };
         // `pailfs gc` releases a pin that remains after an error.
         let pin_etag;
-        (pin_etag, manifest.settings) = match parent.store_pin(self, &pin, &record).await {
+        let stored_pin = parent.store_pin(self, &pin, &record, reserved_versions).await;
+        (pin_etag, manifest.settings) = match stored_pin {
             Ok(Some((etag, settings))) => (etag, derive_settings(&settings)),
             Err(error) if error.is_outage() => return Err(error),
             result => {

@@ -71,6 +71,10 @@ pub struct Manifest {
     /// Set in a replica, and in a volume that has been promoted from one.
     #[serde(skip)]
     pub replication: Option<Replication>,
+    /// The version with which a branch, a replica or the target of a copy has begun its own numbering.
+    /// The numbers that it has skipped can be another volume's.
+    #[serde(skip)]
+    pub first_version: Option<Version>,
 }
 
 /// A writer that has been replaced.

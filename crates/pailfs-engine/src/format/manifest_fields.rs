@@ -57,6 +57,8 @@ struct ManifestFields {
     bases: Vec<Base>,
     #[prost(message, optional, tag = "50")]
     replication: Option<Replication>,
+    #[prost(uint64, optional, tag = "51")]
+    first_version: Option<u64>,
 }
 
 #[derive(Message)]
@@ -166,6 +168,7 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
         has_owner_record: manifest.has_owner_record,
         journal: manifest.journal.clone(),
         replication: manifest.replication.clone(),
+        first_version: manifest.first_version.map(|version| version.0),
     };
     fields
         .settings
@@ -207,5 +210,6 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
         has_owner_record: fields.has_owner_record,
         journal: fields.journal,
         replication: fields.replication,
+        first_version: fields.first_version.map(Version),
     })
 }

@@ -198,6 +198,7 @@ impl LostManifest {
             hash_seed: newest.hash_seed,
             bases: newest.bases.clone(),
             replication,
+            first_version: newest.first_version,
             settings,
             version: Version(counter),
             epoch: Epoch(counter),

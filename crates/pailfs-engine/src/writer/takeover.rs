@@ -62,6 +62,7 @@ pub(super) async fn acquire_epoch(
         }
         if manifest.version < volume.options.version_offset_limit {
             manifest.version.0 += volume.options.version_offset;
+            manifest.first_version = Some(manifest.version);
             if current.epoch == Epoch(0) {
                 manifest.sync_version = manifest.version;
             }

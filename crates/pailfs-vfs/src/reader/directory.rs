@@ -1,11 +1,12 @@
 //! The immutable files of one snapshot.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_duckdb::file_names::is_wal_name;
-use pailfs_duckdb::version_series::{is_foreign_version, is_same_series};
+use pailfs_duckdb::version_series::{find_first_version, is_own_version, is_same_series};
 use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::Xxh3;
@@ -18,6 +19,8 @@ use crate::{Error, FileRecord, Namespace, Result};
 pub struct SnapshotDirectory {
     /// The version of that sync.
     pub version: Version,
+    /// The first version in the series of `version`. Earlier numbers can be another volume's.
+    pub first_version: Version,
     /// The files.
     pub namespace: Namespace,
     /// `None` once the snapshot is released.
@@ -31,8 +34,13 @@ impl SnapshotDirectory {
     pub(super) fn new(snapshot: Snapshot, prefetcher: Arc<Prefetcher>) -> Result<Self> {
         let manifest = snapshot.get_manifest();
         let (version, namespace) = (manifest.get_visible_version(), Namespace::decode(manifest)?);
+        let first_versions = match manifest.get_source_commit() {
+            Some(_) => &namespace.source_first_versions,
+            None => &Vec::from_iter(manifest.first_version.map(|first| first.0)),
+        };
         Ok(Self {
             version,
+            first_version: Version(find_first_version(version.0, first_versions)),
             namespace,
             snapshot: RwLock::new(Some(snapshot)),
             pinned_manifests: Mutex::default(),
@@ -40,24 +48,34 @@ impl SnapshotDirectory {
         })
     }
 
-    /// Returns the last version in the series of `version` that this snapshot or its source has had.
-    fn find_last_version(&self, version: u64) -> Option<u64> {
-        let mut versions = [&self.version.0].into_iter().chain(&self.namespace.source_versions);
-        versions.find(|&&other| is_same_series(other, version)).copied()
+    /// Returns the versions in the series of `version` that this snapshot or its source has had.
+    fn find_version_range(&self, version: u64) -> Option<RangeInclusive<u64>> {
+        if is_same_series(self.version.0, version) {
+            return Some(self.first_version.0..=self.version.0);
+        }
+        let Namespace { source_versions, source_first_versions, .. } = &self.namespace;
+        let last_version =
+            *source_versions.iter().find(|&&other| is_same_series(other, version))?;
+        Some(find_first_version(last_version, source_first_versions)..=last_version)
     }
 
     /// Whether the snapshot has the commit `min_version` of this volume, or of a source of its files.
     pub fn has_version(&self, min_version: u64) -> bool {
-        self.find_last_version(min_version).unwrap_or(0) >= min_version
+        min_version == 0
+            || self
+                .find_version_range(min_version)
+                .is_some_and(|range| range.contains(&min_version))
     }
 
     /// Returns why the snapshot lacks `min_version`, if that is a version of another volume.
     pub fn describe_missing_source_version(&self, min_version: u64) -> Option<String> {
         let version = self.version;
-        if !is_foreign_version(min_version, version.0) || self.has_version(min_version) {
+        if is_own_version(min_version, self.first_version.0) || self.has_version(min_version) {
             return None;
         }
-        Some(match self.find_last_version(min_version) {
+        let range = self.find_version_range(min_version);
+        let last_version = range.map(|range| *range.end()).filter(|&last| last < min_version);
+        Some(match last_version {
             Some(copied_version) => format!(
                 "version {version} has the commits of its source, parent or published branch up to \
                  version {copied_version}, which is below min_version={min_version}; read that \

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use pailfs_duckdb::changes::is_checkpoint_of_version;
 use pailfs_duckdb::file_names::is_wal_name;
-use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_branch_start, is_same_series};
+use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_branch_start, get_series_range};
 use pailfs_engine::format::{Base, Format, Manifest, decode_value, encode_value};
 use pailfs_engine::{
     BranchPlan, BranchStart, Error, Head, Result, Snapshot, Version, Volume, Writer,
@@ -22,7 +22,7 @@ use pailfs_engine::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::copy::list_source_versions;
+use super::copy::derive_namespace;
 use super::repair_plan::ignore_damage;
 use super::replace::{COMPACTION_DIVISOR, ReplacedVersion, Replacement};
 use super::{Progress, RestoreSource};
@@ -80,11 +80,7 @@ async fn has_only_checkpoint_of(
 /// of `source` must stay open during the call.
 pub async fn create_branch(source: &Head, plan: &BranchPlan) -> Result<Manifest> {
     let (manifest, volume) = (source.snapshot.get_manifest(), source.snapshot.get_volume());
-    let files = Namespace {
-        source_versions: list_source_versions(manifest)?,
-        published_branch_id: None,
-        ..Namespace::decode(manifest)?
-    };
+    let files = Namespace { published_branch_id: None, ..derive_namespace(manifest)? };
     let mut used_versions = files.source_versions.clone();
     used_versions.extend(plan.sibling_versions.iter().map(|version| version.0));
     let mut min_version = plan.get_min_version(manifest).0;
@@ -93,6 +89,7 @@ pub async fn create_branch(source: &Head, plan: &BranchPlan) -> Result<Manifest>
         let version = choose_branch_start(&used_versions, min_version, random);
         let start = BranchStart {
             version: Version(version),
+            reserved_versions: get_series_range(version),
             metadata: files.encode(Format::V3),
             files_digest: encode_value(&FilesDigest::compute(&files)),
         };
@@ -181,10 +178,8 @@ impl BranchPublication {
         writer.store_restore_point().await?;
         let (branch, current) =
             (self.snapshot.get_manifest(), ReplacedVersion::assume_intact(writer.get_snapshot()));
-        let mut files = Namespace::decode(branch)?;
-        let parent_version = current.snapshot.get_manifest().version;
-        files.source_versions = list_source_versions(branch)?;
-        files.source_versions.retain(|&version| !is_same_series(version, parent_version.0));
+        let mut files = derive_namespace(branch)?;
+        files.remove_source_series(current.snapshot.get_manifest().version.0);
         let source = RestoreSource::new(self.snapshot.clone())?;
         let mut replacement =
             Replacement::upload_changes(&source, &files, writer, &current, progress).await?;

@@ -21,7 +21,7 @@
 use std::time::Duration;
 
 use futures::future::try_join;
-use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_series_start, is_same_series};
+use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_series_start};
 use pailfs_engine::format::{CopyReceipt, Envelope, Format, Manifest, SourceCommit, TaggedRecord};
 use pailfs_engine::{
     COPY_RECORD_KEY, Error, Options, Reader, Result, Snapshot, Version, Volume, Writer,
@@ -175,6 +175,15 @@ pub(super) fn list_source_versions(source: &Manifest) -> Result<Vec<u64>> {
     let earlier_versions = Namespace::decode(source)?.source_versions;
     let versions = [source.sync_version.0].into_iter().chain(earlier_versions);
     Ok(versions.take(MAX_SOURCE_VERSIONS).collect())
+}
+
+/// Returns the files of `source`, with the versions that a copy or a branch of it accepts.
+pub(super) fn derive_namespace(source: &Manifest) -> Result<Namespace> {
+    let mut files = Namespace::decode(source)?;
+    files.source_versions = list_source_versions(source)?;
+    files.source_first_versions.splice(..0, source.first_version.map(|version| version.0));
+    files.remove_unused_first_versions();
+    Ok(files)
 }
 
 /// Returns the version of the volume `original` of which `backup` is an unmodified copy.
@@ -359,10 +368,9 @@ impl CopySource {
         {
             return Err(refuse_source(LOST_COMMIT_CAUSE));
         }
-        let mut files = Namespace::decode(snapshot.get_manifest())?;
-        files.source_versions = list_source_versions(snapshot.get_manifest())?;
+        let mut files = derive_namespace(snapshot.get_manifest())?;
         // The source can be a copy of the target.
-        files.source_versions.retain(|&version| !is_same_series(version, target.version.0));
+        files.remove_source_series(target.version.0);
         let kept_name = match self.last_copy.has_source_names && !self.may_replace {
             true => None,
             false => keep_database_name(&mut files, &Namespace::decode(target)?),

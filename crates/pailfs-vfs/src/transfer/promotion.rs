@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_later_series_start, is_same_series};
+use pailfs_duckdb::version_series::{choose_later_series_start, is_same_series};
 use pailfs_engine::format::{Envelope, FollowerRecord, Manifest, Replication};
 use pailfs_engine::{
     Error, FOLLOWER_RECORD_KEY, Options, Platform, ReplicaTakeover, Result, Version, Volume, Writer,
@@ -38,7 +38,7 @@ pub(super) fn skip_to_later_series(
     let highest_version = manifest.version.0.max(source_versions.first().copied().unwrap_or(0));
     let start =
         choose_later_series_start(highest_version, source_versions, || platform.generate_random());
-    manifest.version.0 = start + manifest.version.0 % SERIES_LENGTH;
+    (manifest.version, manifest.first_version) = (Version(start), Some(Version(start)));
 }
 
 /// Returns `options` with the settings for the volume of [`promote_replica`].

@@ -201,6 +201,7 @@ impl<'a> Replacement<'a> {
         }
         if manifest.get_format() != Format::V1 {
             replaced.source_versions.clone_from(&files.source_versions);
+            replaced.source_first_versions.clone_from(&files.source_first_versions);
         }
         let has_changed_files = !replaced.has_same_files(&published);
         // Readers see a new series only in the version of a sync.

@@ -97,6 +97,7 @@ impl DirectoryState {
             next_file_id: self.next_file_id,
             files: self.select_files(published, trigger),
             source_versions: published.source_versions.clone(),
+            source_first_versions: published.source_first_versions.clone(),
             ..Namespace::default()
         };
         for record in namespace.files.values() {

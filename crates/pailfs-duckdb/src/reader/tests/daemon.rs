@@ -95,6 +95,7 @@ impl Daemon {
             version,
             is_reachable: true,
             failed_poll_age: None,
+            first_version: 0,
             follower_outage_age: None,
             staleness: vec![(version, self.now - self.polled_at)],
             lease_remaining: None,

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::status::FollowerProgress;
 use crate::transfer::chunk_output::ChunkOutput;
-use crate::transfer::copy::{compute_location_digest, list_source_versions};
+use crate::transfer::copy::{compute_location_digest, derive_namespace};
 use crate::transfer::replace::{ChunkSource, FilePlan, ReplacedVersion, Replacement};
 use crate::transfer::{Progress, RestoreSource};
 use crate::{FileRecord, Namespace};
@@ -102,8 +102,7 @@ pub(super) async fn publish_changes(
         previous: previous.cloned().map(ReplacedVersion::assume_intact),
         file_ids: last_commit.map(|commit| &commit.file_ids),
     };
-    let mut files = Namespace::decode(manifest)?;
-    files.source_versions = list_source_versions(manifest)?;
+    let files = derive_namespace(manifest)?;
     let last_origin = last_commit.and_then(|commit| commit.receipt_origin.as_deref());
     let target_id = current.snapshot.get_manifest().volume_id.0;
     let receipt = async {
