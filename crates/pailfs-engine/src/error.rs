@@ -119,6 +119,12 @@ pub enum Error {
         "the snapshot has expired: its lease was not renewed in time, so its objects may have been collected"
     )]
     LeaseExpired,
+    /// A dormant reader has deleted its lease. Has the store's last error, if there is one.
+    #[error(
+        "the snapshot has expired: the reader has released its lease after dormancy_timeout, and needs the store for a new one and for blocks that are not cached{}",
+        .0.as_ref().map(|cause| format!(": {cause}")).unwrap_or_default()
+    )]
+    LeaseReleased(Option<String>),
     /// The store answers polls, but has not accepted a renewal of the lease, for this reason.
     #[error(
         "the lease cannot be renewed, and would expire within the lease duration of a snapshot that is opened now: {0}"

@@ -217,7 +217,7 @@ impl Lease {
         let end_term = || {
             let _no_write = self.last_etag.try_lock().ok()?;
             let term = self.current.lock().take_if(|term| !term.has_full_duration())?;
-            term.limit_end(Duration::ZERO);
+            term.record_release();
             self.volume.known_leases.lock().own = None;
             term.id
         };

@@ -23,6 +23,8 @@ struct TermState {
     /// How long a snapshot must stay readable after it is handed out.
     duration: Duration,
     ends_at: Duration,
+    /// Whether the term has ended because its reader has become dormant.
+    is_released: bool,
 }
 
 impl LeaseTerm {
@@ -34,7 +36,8 @@ impl LeaseTerm {
         duration: Duration,
     ) -> Arc<Self> {
         let ends_at = sent_at + compute_lease_validity(duration);
-        let state = Mutex::new(TermState { renewed_at: sent_at, duration, ends_at });
+        let state =
+            Mutex::new(TermState { renewed_at: sent_at, duration, ends_at, is_released: false });
         Arc::new(Self { id, volume: volume.clone(), state })
     }
 
@@ -60,6 +63,9 @@ impl LeaseTerm {
         match self.id {
             _ if self.is_valid() => Ok(()),
             None if !self.volume.options.has_reader_lease => Err(Error::ProtectionEnded),
+            _ if self.is_released() => {
+                Err(Error::LeaseReleased(self.volume.store.get_last_error()))
+            }
             _ => Err(Error::LeaseExpired),
         }
     }
@@ -76,9 +82,19 @@ impl LeaseTerm {
         let is_valid = state.ends_at > self.volume.get_time();
         if is_valid {
             let ends_at = state.ends_at.max(sent_at + compute_lease_validity(duration));
-            *state = TermState { renewed_at: sent_at, duration, ends_at };
+            *state = TermState { renewed_at: sent_at, duration, ends_at, ..*state };
         }
         is_valid
+    }
+
+    /// Ends the term of a dormant reader.
+    pub fn record_release(&self) {
+        let mut state = self.state.lock();
+        (state.ends_at, state.is_released) = (Duration::ZERO, true);
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.state.lock().is_released
     }
 
     /// Ends the term at `ends_at`, unless it ends earlier.

@@ -124,3 +124,28 @@ async fn missing_object_is_damage_only_while_the_lease_is_valid() {
     let verification = snapshot.verify_objects(drop).await;
     assert!(matches!(verification, Err(Error::LeaseExpired)), "{verification:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn uncached_read_of_a_dormant_reader_names_a_silent_outage() {
+    let backend = Arc::<MemoryBackend>::default();
+    let options = Options { max_inline_bytes: 0, ..Options::default() };
+    let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
+    let (key, mut batch) = (ChunkKey { file_id: FileId(0), index: 0 }, Batch::default());
+    batch.chunks.insert(key, writer.stage_chunk(key, "content".into()).await.unwrap());
+    writer.commit(batch).await.unwrap();
+    writer.close().await;
+    let options = Options { dormancy_timeout: Duration::from_secs(1), ..Options::default() };
+    let reader = Reader::open(&backend.connect_with_options(options)).await.unwrap();
+    while reader.get_head().snapshot.check_lease().is_ok() {
+        sleep(Duration::from_secs(1)).await;
+        reader.enter_dormancy_if_due();
+    }
+
+    *backend.get_delay.lock() = Duration::from_secs(3600);
+    let snapshot = reader.wait_for_head(Duration::ZERO).await.unwrap().snapshot;
+    for snapshot in [snapshot.detach_from_lease(), snapshot] {
+        let message = snapshot.read_chunks(&[key]).await.unwrap_err().to_string();
+        assert!(message.contains("after dormancy_timeout"), "{message}");
+        assert!(message.contains("unreachable"), "{message}");
+    }
+}

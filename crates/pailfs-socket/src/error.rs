@@ -11,6 +11,7 @@ pub(crate) fn convert_error(error: impl Into<pailfs_vfs::Error>) -> Error {
         Engine(EngineError::WriterRunning(_)) => ErrorKind::WriterActive,
         Engine(
             EngineError::LeaseExpired
+            | EngineError::LeaseReleased(_)
             | EngineError::LeaseNotRenewed(_)
             | EngineError::ProtectionEnded,
         )

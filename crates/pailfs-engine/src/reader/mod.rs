@@ -202,10 +202,7 @@ impl Reader {
         let renewal_error = failure.filter(|_| !head.has_full_lease()).map(|(_, error)| error);
         match head.snapshot.check_lease() {
             Err(Error::LeaseExpired) if self.0.lease.is_absent() => {
-                let cause = self.0.volume.store.get_last_error().unwrap_or_default();
-                Some(Error::LeaseNotRenewed(format!(
-                    "the reader has released its lease after dormancy_timeout, and needs a new one: {cause}"
-                )))
+                Some(Error::LeaseReleased(self.0.volume.store.get_last_error()))
             }
             result => result.err().or(renewal_error),
         }

@@ -34,6 +34,9 @@ impl Snapshot {
         let (volume, duration) = (self.get_volume(), self.get_lease_duration());
         let term = LeaseTerm::start(volume, self.get_lease_id(), volume.get_time(), duration);
         term.limit_end(Duration::ZERO);
+        if self.get_lease_term().is_some_and(|own_term| own_term.is_released()) {
+            term.record_release();
+        }
         Self::new_with_lease(volume, self.get_manifest().clone(), &Arc::default(), Some(term))
     }
 

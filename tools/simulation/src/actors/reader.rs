@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
-use pailfs_engine::Error::{LeaseExpired, LeaseNotRenewed};
+use pailfs_engine::Error::{LeaseExpired, LeaseNotRenewed, LeaseReleased};
 use pailfs_engine::Version;
 use pailfs_vfs::{Error, SnapshotDirectory, SnapshotSet};
 use parking_lot::Mutex;
@@ -55,7 +55,9 @@ async fn run_client(context: &Context, snapshots: &SnapshotSet, newest_version: 
                 let limit = random.choose_value(&[0, 0, 1, 1, 6]) * lease_duration / 4;
                 hold_snapshot(node, snapshots, directory, random.generate_duration(limit)).await;
             }
-            Err(Error::Engine(LeaseExpired | LeaseNotRenewed(_))) if node.had_faults() => {
+            Err(Error::Engine(LeaseExpired | LeaseReleased(_) | LeaseNotRenewed(_)))
+                if node.had_faults() =>
+            {
                 world.count_event("snapshot refused without a lease");
             }
             Err(error) => check_transient_error(node, "wait_for_latest", &error),
@@ -114,7 +116,7 @@ pub(crate) async fn check_reader_in_outage(
         if directory.get_snapshot()?.check_lease().is_err() {
             match check_snapshot(world, &directory, list_written_ranges).await {
                 Ok(()) => world.count_event("cached read after the lease"),
-                Err(Error::Engine(LeaseExpired)) if !is_cached => {
+                Err(Error::Engine(LeaseExpired | LeaseReleased(_))) if !is_cached => {
                     world.count_event("uncached read after the lease");
                 }
                 Err(error) => panic!("outage: a read with is_cached={is_cached} failed: {error}"),
@@ -172,7 +174,9 @@ async fn hold_snapshot(
         let is_protected = world.checker.lock().is_protected(&held, world.get_time());
         match outcome {
             Ok(()) => world.count_event("snapshot read"),
-            Err(Error::Engine(LeaseExpired) | Error::SnapshotReleased(_)) if !is_protected => {
+            Err(Error::Engine(LeaseExpired | LeaseReleased(_)) | Error::SnapshotReleased(_))
+                if !is_protected =>
+            {
                 world.count_event("failed read of an expired snapshot");
             }
             Err(error) => check_transient_error(node, "reading a leased snapshot", &error),
