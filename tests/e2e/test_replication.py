@@ -251,10 +251,14 @@ def test_replica_keeps_commits_that_its_source_has_lost(regions, store, url, tmp
 @pytest.mark.without_history
 @pytest.mark.parametrize("is_rolled_back", [False, True])
 def test_receipt_decides_after_more_writers_than_the_source_records(
-    regions, store, url, tmp_path, is_rolled_back
+    regions, store, url, tmp_path, monkeypatch, is_rolled_back
 ):
     store.set_network(latency_ms=(0, 0))
-    import_generated_file(url, tmp_path, 1)
+    with monkeypatch.context() as patch:
+        # Format 3 records 256 writers.
+        patch.setenv("PAILFS_NEW_VOLUME_FORMAT", "2")
+        import_generated_file(url, tmp_path, 1)
+    assert get_status(url)["format"] == 2
     older_objects = read_bucket(store)
 
     def import_version(seed):

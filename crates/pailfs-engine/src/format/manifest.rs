@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::manifest_fields::{decode_manifest, encode_manifest};
 use super::{
-    Base, ChunkRef, CommitJournal, Envelope, Format, HashSeed, Index, ObjectId, Replication,
-    Settings, Value, VolumeId, WriterId, decode_value, encode_value,
+    Base, ChunkRef, CommitJournal, Envelope, Format, HashSeed, Index, ObjectId, OlderWriters,
+    Replication, Settings, Value, VolumeId, WriterId, decode_value, encode_value,
 };
 use crate::{ChunkKey, Epoch, Error, Result, Version};
 
@@ -42,6 +42,9 @@ pub struct Manifest {
     pub writer_host: String,
     /// The most recently replaced writers, oldest first.
     pub previous_writers: Vec<WriterRecord>,
+    /// The writers before those. Only format 3 has them.
+    #[serde(skip)]
+    pub older_writers: Option<OlderWriters>,
     /// The file layer's namespace. The engine does not interpret it.
     pub metadata: Bytes,
     /// Where each chunk is stored.
@@ -179,7 +182,13 @@ impl Manifest {
         let counters_are_valid = self.sync_version <= self.version
             && self.epoch.0 <= self.version.0
             && self.version.0.max(self.settings.revision) < u64::MAX / 2;
-        if counters_are_valid && self.chunks.is_well_formed() && self.objects.is_well_formed() {
+        let has_valid_writers = (self.older_writers.iter())
+            .all(|writers| writers.short_ids.len() == writers.version_distances.len());
+        if counters_are_valid
+            && has_valid_writers
+            && self.chunks.is_well_formed()
+            && self.objects.is_well_formed()
+        {
             Ok(())
         } else {
             let Self { version, sync_version, epoch, .. } = self;
@@ -215,8 +224,12 @@ impl Manifest {
             let replaced = WriterRecord { writer_id: self.writer_id, last_version: self.version };
             next.previous_writers.push(replaced);
         }
-        next.previous_writers
-            .drain(..next.previous_writers.len().saturating_sub(MAX_PREVIOUS_WRITERS));
+        while next.previous_writers.len() > MAX_PREVIOUS_WRITERS {
+            let (writer, successor) = (next.previous_writers.remove(0), next.previous_writers[0]);
+            if self.get_format() == Format::V3 {
+                next.older_writers.get_or_insert_default().add_writer(writer, successor);
+            }
+        }
         Self { epoch: Epoch(self.epoch.0 + 1), writer_id, writer_host: writer_host.into(), ..next }
     }
 

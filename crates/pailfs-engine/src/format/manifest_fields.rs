@@ -12,9 +12,9 @@ use super::envelope::count_nanoseconds;
 use super::replication::REPLICA_FEATURE;
 use super::settings::FORMAT_3_FEATURE;
 use super::{
-    Base, CommitJournal, FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge,
-    Replication, Settings, Usage, VolumeId, WriterId, WriterRecord, decode_fields, decode_value,
-    encode_value,
+    Base, CommitJournal, FeatureRole, Features, Format, HashSeed, Manifest, OlderWriters,
+    PreviousMinAge, Replication, Settings, Usage, VolumeId, WriterId, WriterRecord, decode_fields,
+    decode_value, encode_value,
 };
 use crate::{Epoch, Result, Version};
 
@@ -59,6 +59,8 @@ struct ManifestFields {
     replication: Option<Replication>,
     #[prost(uint64, optional, tag = "51")]
     first_version: Option<u64>,
+    #[prost(message, optional, tag = "52")]
+    older_writers: Option<OlderWriters>,
 }
 
 #[derive(Message)]
@@ -168,6 +170,7 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
         has_owner_record: manifest.has_owner_record,
         journal: manifest.journal.clone(),
         replication: manifest.replication.clone(),
+        older_writers: manifest.older_writers.clone(),
         first_version: manifest.first_version.map(|version| version.0),
     };
     fields
@@ -210,6 +213,7 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
         has_owner_record: fields.has_owner_record,
         journal: fields.journal,
         replication: fields.replication,
+        older_writers: fields.older_writers,
         first_version: fields.first_version.map(Version),
     })
 }

@@ -22,7 +22,9 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_series_start};
-use pailfs_engine::format::{CopyReceipt, Envelope, Format, Manifest, SourceCommit, TaggedRecord};
+use pailfs_engine::format::{
+    CopyReceipt, Envelope, Format, Lineage, Manifest, SourceCommit, TaggedRecord,
+};
 use pailfs_engine::{
     COPY_RECORD_KEY, Error, Options, Reader, Result, Snapshot, Version, Volume, Writer,
 };
@@ -46,6 +48,8 @@ const DIVERGED_SOURCE_CAUSE: &str = "the source does not continue from the versi
     volume";
 const LOST_COMMIT_CAUSE: &str = "the source does not continue from the version that was last copied: \
     that version was damaged, and `restore`, `import --replace` or `copy --replace` has replaced it";
+const UNRECORDED_WRITER_CAUSE: &str = "the source has had over 256 writers since the version that was \
+    last copied, and no restore point shows that it continues from that version";
 const OLDER_SOURCE_CAUSE: &str = "the source's files differ from the target's, and were last modified \
     before an earlier release made the last copy, so the source can be an older byte copy (the \
     original is accepted after its next commit)";
@@ -107,21 +111,29 @@ impl CopyRecord {
     }
 
     /// Returns why a copy of `source` could drop the commit `origin`, which was copied last.
-    /// `receipt_origin` is the commit that the last receipt names.
     async fn find_divergence(
         &self,
         source: &Snapshot,
         origin: &str,
-        receipt_origin: &str,
     ) -> Result<Option<&'static str>> {
-        let volume = source.get_volume();
-        let (has_ancestor, lineage) =
-            try_join(volume.has_ancestor(source.get_manifest(), origin), volume.read_lineage())
-                .await?;
+        let (has_ancestor, lineage) = read_ancestry(source, origin).await?;
+        Ok(self.evaluate_ancestry(source, origin, origin, has_ancestor, &lineage))
+    }
+
+    /// Like [`Self::find_divergence`], for a result of [`read_ancestry`]. `receipt_origin` is the commit
+    /// that the last receipt names.
+    fn evaluate_ancestry(
+        &self,
+        source: &Snapshot,
+        origin: &str,
+        receipt_origin: &str,
+        has_ancestor: Option<bool>,
+        lineage: &Lineage,
+    ) -> Option<&'static str> {
         let has_receipt = |target_id| {
             lineage.receipts.contains(&CopyReceipt { target_id, origin: receipt_origin.into() })
         };
-        Ok(match has_ancestor {
+        match has_ancestor {
             _ if lineage.has_lost_commit(origin) => Some(LOST_COMMIT_CAUSE),
             Some(true) => None,
             None if self.location_digest != compute_location_digest(source) => {
@@ -129,7 +141,7 @@ impl CopyRecord {
             }
             None if self.receipt_target_id.is_none_or(has_receipt) => None,
             None | Some(false) => Some(DIVERGED_SOURCE_CAUSE),
-        })
+        }
     }
 
     /// If `original` is an unmodified copy, records that `rebuilt`, which has the same content under
@@ -150,10 +162,18 @@ fn compute_digest(metadata: &[u8], source_id: u64) -> Vec<u8> {
     xxh3_128_with_seed(metadata, source_id).to_le_bytes().into()
 }
 
-/// Fails unless `source` continues from its `commit`, which the replica `target_id` has.
+/// Returns whether the volume of `source` has had the commit `origin`, if that is known, and its lineage.
+async fn read_ancestry(source: &Snapshot, origin: &str) -> Result<(Option<bool>, Lineage)> {
+    let volume = source.get_volume();
+    try_join(volume.has_ancestor(source.get_manifest(), origin), volume.read_lineage()).await
+}
+
+/// Fails unless `source` continues from its `commit`, which the replica `target_id` has. `previous` is
+/// a later manifest with that commit's files, if the caller has checked one.
 pub(super) async fn check_continuation(
     source: &Snapshot,
     commit: &SourceCommit,
+    previous: Option<&Manifest>,
     target_id: u64,
 ) -> Result<()> {
     let record = CopyRecord {
@@ -161,7 +181,15 @@ pub(super) async fn check_continuation(
         receipt_target_id: commit.receipt_origin.as_ref().map(|_| target_id),
         ..CopyRecord::default()
     };
-    let cause = record.find_divergence(source, &commit.origin, commit.receipt_origin()).await?;
+    let origin = previous.map_or_else(|| commit.origin.clone(), Manifest::format_origin);
+    let (has_ancestor, lineage) = read_ancestry(source, &origin).await?;
+    let has_ancestor = source.get_manifest().has_older_commit(&origin).or(has_ancestor);
+    // A receipt is no proof, so it decides only for a source that has not recorded its older writers.
+    if has_ancestor.is_none() && source.get_manifest().has_max_writer_count() {
+        return Err(refuse_source(UNRECORDED_WRITER_CAUSE));
+    }
+    let cause =
+        record.evaluate_ancestry(source, &origin, commit.receipt_origin(), has_ancestor, &lineage);
     cause.map_or(Ok(()), |cause| Err(refuse_source(cause)))
 }
 
@@ -229,7 +257,7 @@ impl CopySource {
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
         let (last_copy, record_condition) = CopyRecord::read_record(target).await?;
         let divergence = match last_copy.get_required_origin(&snapshot, may_replace) {
-            Some(origin) => last_copy.find_divergence(&snapshot, origin, origin).await?,
+            Some(origin) => last_copy.find_divergence(&snapshot, origin).await?,
             None => None,
         };
         Ok(Self { snapshot, last_copy, record_condition, may_replace, divergence })

@@ -8,7 +8,8 @@
 //!   other writer opens it, and a [promotion](super::promote_replica) fences the follower.
 //! - Without `may_replace`, it publishes only a sync that continues from the last one. A source that
 //!   was rolled back, recreated or restored after damage stops it, and the replica keeps its commits.
-//!   A source that no longer shows its ancestry must have the last receipt that it has accepted.
+//!   A source of format 3 must prove its ancestry, by its 256 recorded writers or by a restore point. Across
+//!   over 16 writers in an earlier format, the last receipt that it has accepted is enough.
 //! - A [`FollowerRecord`](pailfs_engine::format::FollowerRecord) confirms only a published version,
 //!   as of the time when the poll that found it newest in the source was sent.
 
@@ -45,8 +46,8 @@ const IDLE_POLL_PERIOD: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay before the volumes are opened again after an outage.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The shortest time between two receipts in the source. A rollback of the syncs after the last receipt
-/// is noticed only while the source shows its ancestry.
+/// The shortest time between two receipts in the source. Before format 3, a rollback of the syncs after
+/// the last receipt is noticed only while the source shows its ancestry.
 const RECEIPT_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a session that an outage has ended may take to release its leases.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -165,7 +166,10 @@ impl Follower {
         let is_refusal = matches!(error, Error::Store(_) | Error::LeaseRejected(_));
         let is_expiry = matches!(
             error,
-            Error::LeaseExpired | Error::LeaseNotRenewed(_) | Error::ProtectionEnded
+            Error::LeaseExpired
+                | Error::LeaseReleased(_)
+                | Error::LeaseNotRenewed(_)
+                | Error::ProtectionEnded
         );
         error.is_outage() || is_expiry || (is_refusal && self.progress.lock().version.is_some())
     }
@@ -257,7 +261,9 @@ impl Follower {
         if let Some(commit) = commit.filter(|_| !may_replace) {
             // One writer's syncs continue each other, unless its first one is a restore.
             if previous.is_none_or(|old| old.get_manifest().find_author() != source.find_author()) {
-                check_continuation(snapshot, commit, target.get_manifest().volume_id.0).await?;
+                let (previous, target_id) =
+                    (previous.map(Snapshot::get_manifest), target.get_manifest().volume_id.0);
+                check_continuation(snapshot, commit, previous, target_id).await?;
             }
             if commit.version == source.sync_version.0 {
                 return Ok(());

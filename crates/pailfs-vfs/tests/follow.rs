@@ -1,0 +1,119 @@
+//! A follower that restarts after more writers of its source than `previous_writers` records.
+
+#[path = "../../pailfs-engine/tests/common/mod.rs"]
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::MemoryBackend;
+use pailfs_engine::{Error, Options, Version, Volume, Writer};
+use pailfs_vfs::WritableDirectory;
+use pailfs_vfs::transfer::{FollowOptions, Follower};
+use tokio::time::sleep;
+
+#[derive(Default)]
+struct Regions {
+    source: Arc<MemoryBackend>,
+    target: Arc<MemoryBackend>,
+}
+
+impl Regions {
+    fn connect_source(&self) -> Arc<Volume> {
+        let new_volume_retention = Some(Duration::ZERO);
+        self.source.connect_with_options(Options { new_volume_retention, ..Options::default() })
+    }
+
+    /// Opens a writer that commits the file `name`, and returns that version.
+    async fn commit_file(&self, name: &str) -> Version {
+        let directory = WritableDirectory::open(&self.connect_source()).await.unwrap();
+        directory.create_file(name).unwrap().sync().await.unwrap();
+        directory.get_writer().close().await;
+        directory.get_writer().get_snapshot().get_manifest().sync_version
+    }
+
+    async fn open_idle_writers(&self, writer_count: usize) {
+        for _ in 0..writer_count {
+            Writer::open(&self.connect_source()).await.unwrap().close().await;
+        }
+    }
+
+    /// Runs a follower until it has copied the version that `work` returns, or has failed.
+    async fn follow_source(
+        &self,
+        work: impl AsyncFnOnce(&Follower) -> Version,
+    ) -> Result<(), Error> {
+        let source = self.connect_source();
+        let (manifest, _) = source.read_manifest().await?;
+        let options =
+            Follower::build_target_options(&source, "url", &manifest, Options::default())?;
+        let target = self.target.connect_with_options(options);
+        let options = FollowOptions { fences_writer: true, ..FollowOptions::default() };
+        let follower = Follower::new(source, target, options);
+        let result = tokio::select! {
+            error = follower.run() => Err(error),
+            () = async { wait_for_version(&follower, work(&follower).await).await } => Ok(()),
+        };
+        follower.close().await;
+        result
+    }
+}
+
+async fn wait_for_version(follower: &Follower, version: Version) {
+    while follower.get_status().version != Some(version) {
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Returns the outcome of a follower's restart after `writer_count` writers. A rollback keeps the receipt
+/// of the lost commit, and the source has no history.
+async fn restart_follower(is_rolled_back: bool, writer_count: usize) -> Result<(), Error> {
+    let regions = Regions::default();
+    regions.commit_file("first").await;
+    let mut backup = regions.source.objects.lock().clone();
+    let version = regions.commit_file("copied").await;
+    regions.follow_source(async |_| version).await.unwrap();
+    if is_rolled_back {
+        let mut objects = regions.source.objects.lock();
+        backup.insert("lineage".into(), objects["lineage"].clone());
+        *objects = backup;
+    }
+    regions.open_idle_writers(writer_count - 1).await;
+    let version = regions.commit_file("last").await;
+    regions.follow_source(async |_| version).await
+}
+
+fn assert_refusal(result: Result<(), Error>) {
+    let error = result.expect_err("the follower has replaced its last commit");
+    assert!(error.to_string().contains("pass --replace"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rolled_back_source_is_refused_after_any_number_of_writers() {
+    for writer_count in [17, 18, 40, 257, 258] {
+        assert_refusal(Box::pin(restart_follower(true, writer_count)).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn original_source_is_accepted_while_it_records_the_copied_writer() {
+    for writer_count in [16, 17, 256] {
+        Box::pin(restart_follower(false, writer_count)).await.unwrap();
+    }
+    assert_refusal(Box::pin(restart_follower(false, 257)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_follower_accepts_any_number_of_writers_without_a_commit() {
+    let regions = Regions::default();
+    let version = regions.commit_file("first").await;
+    let run_writers = async |follower: &Follower| {
+        wait_for_version(follower, version).await;
+        for _ in 0..3 {
+            regions.open_idle_writers(100).await;
+            sleep(Duration::from_secs(5)).await;
+        }
+        regions.commit_file("last").await
+    };
+    Box::pin(regions.follow_source(run_writers)).await.unwrap();
+}
