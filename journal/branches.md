@@ -20,8 +20,8 @@ production. [The internals](../docs/internals/branches.md) describe the result.
 
 A series is chosen at random among 4,500, without those of the ancestors and of the listed siblings. A URL that is used again takes the
 next one. A creation lists the pins again after its own, so two siblings that exist at the same time never share a series. Any other two branches
-do with a probability of 1 in 4,500, or when two reused URLs pass each other. Only then can one accept a `min_version` of the other. Excluding that needs
-a random first version inside the series, and a lower bound in each reader's comparison; that was not built.
+do with a probability of 1 in 4,500, or when two reused URLs pass each other. One then accepted every lower version of the other, until
+each got [a random first version](copy-versions.md#two-volumes-in-one-series) inside its series.
 
 ## What counts as a change of the parent
 
@@ -31,6 +31,11 @@ summary now has the version of the last commit of any kind. It counts only if it
 
 A commit by checkpoint has no version in its own header, and its obsolete WAL is removed by a later sync. So a header is also accepted if the
 database file is unchanged since the branch started.
+
+That still refused a publish if the writer was killed before that sync. The next writer then removes the WAL, and stores no header, so the last sync is not
+by the header's writer. That looks like a `restore` that has dropped the WAL's commits, and only the removed WAL can tell the two apart. The creation therefore
+records whether the WAL is obsolete. It reads the two headers only if the database was modified after the WAL, so a creation during ingest sends no further request.
+A WAL of a storage format before 1.3 has no checkpoint number, and that publish is still refused.
 
 ## Measurements
 

@@ -12,7 +12,7 @@ from e2e.commands import (
     run_successfully,
     start_command,
 )
-from e2e.daemons import create_unique_url  # noqa: F401
+from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
 from e2e.support import count_rows
 from e2e.test_dormancy import wait_until_dormant
 
@@ -133,6 +133,19 @@ def test_writer_that_commits_nothing_does_not_prevent_a_publish(
         run_successfully("branch", "create", url, branch_url)
     with open_writer() as writer:
         assert count_rows(writer) == 300000
+    run_successfully("branch", "publish", branch_url)
+
+
+def test_recovery_after_a_commit_by_checkpoint_does_not_prevent_a_publish(
+    store, url, branch_url, open_writer
+):
+    crashed_writer = open_writer()
+    crashed_writer.execute("CREATE TABLE other (id BIGINT); CREATE INDEX ids ON other (id)")
+    # The obsolete WAL remains until the next sync, which this rule leaves to the next writer.
+    with store.add_rule("error", method="PUT", key_contains="manifest"):
+        kill_daemons(url, "writer")
+    run_successfully("branch", "create", url, branch_url)
+    open_writer().close()
     run_successfully("branch", "publish", branch_url)
 
 

@@ -32,7 +32,9 @@ pub use omitted_values::{NestedLoad, Omissions, OmittedValues};
 use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 pub use scan::COMMIT_ENTRY;
-use scan::{CommitRun, Entries, WalHeader, append_run, read_wal_header, scan_commits};
+use scan::{
+    CommitRun, Entries, WalHeader, append_run, parse_header, read_wal_header, scan_commits,
+};
 
 use crate::changes::read_headers;
 use crate::database_file::{has_one_new_header, read_last_checkpoint};
@@ -185,7 +187,7 @@ fn scan_file(
     };
     let Some(header) = read_wal_header(files, file)? else { return Ok(FileScan::Opaque) };
     // Spares the download of a WAL of any size, only to find its marker.
-    if header.iteration.is_some_and(|number| Some(number) == iteration.checked_sub(1)) {
+    if header.precedes_checkpoint(iteration) {
         return Ok(FileScan::Checkpointed);
     }
     let mut start = prefix.filter(|prefix| prefix.length <= file.size);
@@ -299,4 +301,11 @@ impl File for Arc<Tail> {
         }
         Ok(())
     }
+}
+
+/// Whether the WAL that starts with `wal_prefix` precedes the last checkpoint of the file that starts with
+/// `headers`, so that a recovery only removes it. False before storage format 1.3.
+pub fn is_wal_checkpointed(headers: &[u8], wal_prefix: &[u8]) -> bool {
+    let (iteration, _) = read_last_checkpoint(headers).unwrap_or_default();
+    parse_header(wal_prefix).is_some_and(|header| header.precedes_checkpoint(iteration))
 }

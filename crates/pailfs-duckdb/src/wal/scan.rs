@@ -41,6 +41,13 @@ pub(super) struct WalHeader {
     pub iteration: Option<u64>,
 }
 
+impl WalHeader {
+    /// Whether the checkpoint `iteration` is the one that has ended this WAL.
+    pub fn precedes_checkpoint(&self, iteration: u64) -> bool {
+        self.iteration.is_some_and(|number| Some(number) == iteration.checked_sub(1))
+    }
+}
+
 /// Consecutive entries of a replay.
 pub(super) enum Entries {
     /// A range of the file.

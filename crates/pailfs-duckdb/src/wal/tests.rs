@@ -183,6 +183,15 @@ fn skips_the_wal_that_the_header_contains() {
 }
 
 #[test]
+fn only_the_wal_of_the_previous_iteration_is_checkpointed() {
+    let headers = &MemoryFiles::create_database(ITERATION, ROOT_BLOCK).contents[0];
+    assert!(is_wal_checkpointed(headers, &encode_wal(ITERATION - 1, &[1])));
+    for wal in [encode_wal(ITERATION, &[1]), encode_wal(ITERATION - 2, &[1]), Vec::new()] {
+        assert!(!is_wal_checkpointed(headers, &wal));
+    }
+}
+
+#[test]
 fn ignores_the_checkpoint_wal_without_a_marker() {
     let files = create_files(encode_wal(ITERATION, &[1]))
         .add_file(CHECKPOINT_WAL_SUFFIX, encode_wal(ITERATION + 1, &[1]));

@@ -13,8 +13,9 @@
 use std::sync::Arc;
 
 use pailfs_duckdb::changes::is_checkpoint_of_version;
-use pailfs_duckdb::file_names::is_wal_name;
+use pailfs_duckdb::file_names::{WAL_SUFFIX, is_wal_name};
 use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_branch_start, get_series_range};
+use pailfs_duckdb::wal::is_wal_checkpointed;
 use pailfs_engine::format::{Base, Format, Manifest, decode_value, encode_value};
 use pailfs_engine::{
     BranchPlan, BranchStart, Error, Head, Result, Snapshot, Version, Volume, Writer,
@@ -40,6 +41,8 @@ struct FilesDigest {
     checkpoints: u128,
     /// Covers only the names and the ids of those files, which a checkpoint keeps.
     identities: u128,
+    /// Whether the only WAL is known to have no commit that the database lacks.
+    has_obsolete_wal: bool,
 }
 
 impl FilesDigest {
@@ -56,6 +59,7 @@ impl FilesDigest {
             content: hash_files(true, true),
             checkpoints: hash_files(false, true),
             identities: hash_files(false, false),
+            has_obsolete_wal: false,
         }
     }
 }
@@ -76,11 +80,30 @@ async fn has_only_checkpoint_of(
     Ok(is_checkpoint_of_version(&headers, sync_writer_id.0, version))
 }
 
+/// Whether `snapshot` has only a database, and a WAL that its last checkpoint includes. A commit by
+/// checkpoint leaves such a WAL until the next sync, which can be another writer's.
+async fn has_obsolete_wal(snapshot: &Snapshot, files: &Namespace) -> Result<bool> {
+    let [(name, database), (wal_name, wal)] = Vec::from_iter(&files.files)[..] else {
+        return Ok(false);
+    };
+    // The times only spare the two reads for a WAL that has received a later commit.
+    if *wal_name != format!("{name}{WAL_SUFFIX}") || wal.modified_at > database.modified_at {
+        return Ok(false);
+    }
+    let chunks = snapshot.read_chunks(&[database.get_chunk_key(0), wal.get_chunk_key(0)]).await?;
+    Ok(wal.size > 0 && is_wal_checkpointed(&chunks[0], &chunks[1]))
+}
+
 /// Creates the branch of `plan` with the files of `source`, and returns its first manifest. The reader
 /// of `source` must stay open during the call.
 pub async fn create_branch(source: &Head, plan: &BranchPlan) -> Result<Manifest> {
     let (manifest, volume) = (source.snapshot.get_manifest(), source.snapshot.get_volume());
     let files = Namespace { published_branch_id: None, ..derive_namespace(manifest)? };
+    let has_obsolete_wal = ignore_damage(has_obsolete_wal(&source.snapshot, &files).await)?;
+    let digest = FilesDigest {
+        has_obsolete_wal: has_obsolete_wal == Some(true),
+        ..FilesDigest::compute(&files)
+    };
     let mut used_versions = files.source_versions.clone();
     used_versions.extend(plan.sibling_versions.iter().map(|version| version.0));
     let mut min_version = plan.get_min_version(manifest).0;
@@ -91,7 +114,7 @@ pub async fn create_branch(source: &Head, plan: &BranchPlan) -> Result<Manifest>
             version: Version(version),
             reserved_versions: get_series_range(version),
             metadata: files.encode(Format::V3),
-            files_digest: encode_value(&FilesDigest::compute(&files)),
+            files_digest: encode_value(&digest),
         };
         if let Some(first_manifest) = source.create_branch(plan, start).await? {
             return Ok(first_manifest);
@@ -129,10 +152,13 @@ impl BranchPublication {
         } else {
             base.sync_version
         };
-        if digest.content != start_digest.content
-            && digest.identities == start_digest.identities
-            && ignore_damage(has_only_checkpoint_of(&current, &files, max_version).await)?
-                == Some(true)
+        let is_only_wal_removed =
+            start_digest.has_obsolete_wal && digest.content == start_digest.checkpoints;
+        if is_only_wal_removed
+            || (digest.content != start_digest.content
+                && digest.identities == start_digest.identities
+                && ignore_damage(has_only_checkpoint_of(&current, &files, max_version).await)?
+                    == Some(true))
         {
             start_digest = digest;
         }
