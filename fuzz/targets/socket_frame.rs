@@ -5,7 +5,7 @@ use pailfs_client::Result;
 use pailfs_client::opening::{DaemonRequest, ElectedDaemon, OpenReply};
 use pailfs_client::protocol::{
     FileInfo, Freshness, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, Request, SnapshotInfo,
-    WriterIdentity, decode_frame_prefix, decode_message, encode_frame,
+    WriterHistory, decode_frame_prefix, decode_message, encode_frame,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,5 +32,5 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
     check_round_trip::<Result<Freshness>>(message);
     check_round_trip::<Result<Option<SnapshotInfo>>>(message);
     check_round_trip::<Result<Vec<FileInfo>>>(message);
-    check_round_trip::<Result<WriterIdentity>>(message);
+    check_round_trip::<Result<WriterHistory>>(message);
 });

@@ -154,6 +154,10 @@ impl Namespace {
                 "it has an invalid file record",
             ));
         }
+        if let Some(version) = namespace.source_versions.iter().find(|&&v| v >= MAX_COUNTER) {
+            let cause = format!("it has the invalid source version {version}");
+            return Err(pailfs_engine::Error::corrupt(MANIFEST_KEY, cause));
+        }
         Ok(namespace)
     }
 

@@ -181,7 +181,9 @@ impl Manifest {
     pub(super) fn check_consistency(&self, key: &str) -> Result<()> {
         let counters_are_valid = self.sync_version <= self.version
             && self.epoch.0 <= self.version.0
-            && self.version.0.max(self.settings.revision) < u64::MAX / 2;
+            && self.bases.iter().all(|base| base.last_epoch < self.epoch.0)
+            && self.version.max(self.get_visible_version()).0.max(self.settings.revision)
+                < u64::MAX / 2;
         let has_valid_writers = (self.older_writers.iter())
             .all(|writers| writers.short_ids.len() == writers.version_distances.len());
         if counters_are_valid

@@ -12,10 +12,10 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use pailfs_duckdb::database_file::{BlockLists, read_block_lists};
 use pailfs_engine::format::{
-    ChunkRef, ContentHash, Envelope, Format, HashSeed, Heartbeat, HeartbeatRequest, HistorySummary,
-    Index, Key, LeaseRecord, LogIndex, MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord,
-    NamedSnapshotState, ObjectId, ObjectRecord, SnapshotSummary, Table, TakeoverNotice, Value,
-    VolumeId, WriterId, decode_chunk,
+    ChunkRef, ContentHash, DormancyRecord, Envelope, FollowerRecord, Format, HashSeed, Heartbeat,
+    HeartbeatRequest, HistorySummary, Index, Key, LeaseRecord, Lineage, LogIndex, MAX_CHUNK_BYTES,
+    Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord, OwnerRecord,
+    PinRecord, SnapshotSummary, Table, TakeoverNotice, Value, VolumeId, WriterId, decode_chunk,
 };
 use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
 use pailfs_vfs::Namespace;
@@ -76,6 +76,11 @@ fn check_decoded_chunk(seed: HashSeed, chunk: &ChunkRef, object: &Bytes) -> bool
     true
 }
 
+/// A promotion skips to a series above `version`.
+fn check_version_counter(version: u64) {
+    assert!(version < u64::MAX / 2, "a series above version {version} could wrap");
+}
+
 fn check_decoded_manifest(manifest: &Manifest) {
     check_index(&manifest.chunks);
     check_index(&manifest.objects);
@@ -86,6 +91,14 @@ fn check_decoded_manifest(manifest: &Manifest) {
             check_decoded_chunk(manifest.hash_seed, &chunk, object);
         }
     }
+    check_version_counter(manifest.get_visible_version().0);
+    manifest.find_author();
+    for epoch in manifest.epoch.0.saturating_sub(4)..manifest.epoch.0 {
+        manifest.has_older_commit(&format!("{:020}-{}-{}", 1, Epoch(epoch), WriterId(2)));
+    }
+    let own_object_id =
+        ObjectId { epoch: manifest.epoch, ..super::samples::build_chunk(0).location.object_id };
+    assert!(!manifest.is_base_object(own_object_id), "a new object would be read from a base");
     let successor = manifest.create_takeover(WriterId(1), "host");
     assert!(successor.version > manifest.version && successor.epoch > manifest.epoch);
 }
@@ -130,6 +143,7 @@ fn check_metadata(metadata: Vec<u8>) -> bool {
     let Some(namespace) = decode_metadata(metadata.into()) else { return false };
     assert_eq!(decode_metadata(namespace.encode(Format::V2)).as_ref(), Some(&namespace));
     assert!(namespace.next_file_id < u64::MAX, "the next file id would wrap");
+    namespace.source_versions.iter().copied().for_each(check_version_counter);
     let mut file_ids = BTreeSet::new();
     for (name, file) in &namespace.files {
         assert!(!name.contains('/') && name != "..", "the name {name:?} leaves its directory");
@@ -207,6 +221,15 @@ pub fn check_snapshot_summary(payload: &[u8]) -> bool {
 pub fn check_heartbeat(payload: &[u8]) -> bool {
     decode_payload::<Heartbeat>(payload).is_some()
         | decode_payload::<HeartbeatRequest>(payload).is_some()
+}
+
+/// Covers the records of branches, replicas, copies and writers. Every value of their fields is valid.
+pub fn check_record(payload: &[u8]) -> bool {
+    decode_payload::<PinRecord>(payload).is_some()
+        | decode_payload::<FollowerRecord>(payload).is_some()
+        | decode_payload::<Lineage>(payload).is_some()
+        | decode_payload::<OwnerRecord>(payload).is_some()
+        | decode_payload::<DormancyRecord>(payload).is_some()
 }
 
 pub fn check_takeover_notice(payload: &[u8]) -> bool {

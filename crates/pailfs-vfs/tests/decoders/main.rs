@@ -4,6 +4,8 @@ mod checks;
 mod compatibility;
 mod samples;
 
+use pailfs_engine::format::{Envelope, Format, Manifest};
+use pailfs_vfs::Namespace;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -39,6 +41,25 @@ fn any_byte_can_be_replaced_by_a_boundary_value() {
             }
         }
     }
+}
+
+#[test]
+fn inconsistent_fields_of_a_branch_or_a_replica_are_rejected() {
+    let edits: [fn(&mut Manifest); 3] = [
+        |manifest| manifest.bases[0].last_epoch = manifest.epoch.0,
+        |manifest| manifest.older_writers.as_mut().unwrap().version_distances.clear(),
+        |manifest| {
+            manifest.replication.as_mut().unwrap().commit.as_mut().unwrap().version = u64::MAX;
+        },
+    ];
+    for edit in edits {
+        let mut manifest = samples::build_derived_manifest();
+        edit(&mut manifest);
+        assert!(Manifest::decode("key", &manifest.encode()).is_err(), "{manifest:?}");
+    }
+    let namespace = Namespace { source_versions: vec![u64::MAX], ..Namespace::default() };
+    let manifest = Manifest { metadata: namespace.encode(Format::V3), ..Manifest::default() };
+    assert!(Namespace::decode(&manifest).is_err());
 }
 
 #[test]

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_engine::format::{
-    ChunkRef, ContentHash, Entry, Envelope, Format, HashSeed, Heartbeat, Layer, LeaseRecord,
-    Location, LogIndex, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind,
-    ObjectRecord, Settings, SnapshotSummary, SnapshotSummaryEntry, Table, TableRef, TakeoverNotice,
-    VolumeId, WriterId, compress_chunk, encode_value,
+    Base, ChunkRef, ContentHash, Entry, Envelope, FollowerRecord, Format, HashSeed, Heartbeat,
+    Layer, LeaseRecord, Location, LogIndex, Manifest, NamedSnapshotRecord, NamedSnapshotState,
+    ObjectId, ObjectKind, ObjectRecord, OlderWriters, Replication, Settings, SnapshotSummary,
+    SnapshotSummaryEntry, SourceCommit, Table, TableRef, TakeoverNotice, VolumeId, WriterId,
+    compress_chunk, encode_value,
 };
 use pailfs_engine::{ChunkKey, Epoch, FileId, Version};
 use pailfs_vfs::{FileRecord, Grid, Namespace, PrefetchHints};
@@ -98,6 +99,21 @@ fn build_journaled_manifest() -> Manifest {
     })
 }
 
+/// Returns a manifest that has the fields of a branch and those of a replica.
+pub fn build_derived_manifest() -> Manifest {
+    let base = Base { prefix: "parent".into(), volume_id: 5, last_epoch: 1, ..Base::default() };
+    let commit = SourceCommit { version: 7, file_ids: [(1, 2)].into(), ..SourceCommit::default() };
+    let namespace = Namespace { source_versions: vec![7], ..Namespace::default() };
+    Manifest {
+        bases: vec![base],
+        first_version: Some(Version(1)),
+        older_writers: Some(OlderWriters { short_ids: vec![1], version_distances: vec![1] }),
+        replication: Some(Replication { commit: Some(commit), ..Replication::default() }),
+        metadata: namespace.encode(Format::V3),
+        ..Manifest::default().create_takeover(WriterId(2), "").create_takeover(WriterId(3), "")
+    }
+}
+
 pub fn build_lease(format: Format) -> LeaseRecord {
     LeaseRecord {
         format,
@@ -163,7 +179,10 @@ pub fn list_tagged_samples() -> Vec<Sample> {
         SnapshotSummaryEntry { key: "snapshots/a".into(), version: 9, ..Default::default() };
     let summary = SnapshotSummary { entries: vec![entry] };
     let heartbeat = Heartbeat { writer_id: 2, nonce: 5, is_closed: true, ..Default::default() };
+    let follower = FollowerRecord { sequence: 2, confirmed_at: Some(9), ..Default::default() };
     let samples: Vec<Sample> = vec![
+        ("manifest", checks::check_manifest, build_derived_manifest().encode_payload().1),
+        ("record", checks::check_record, follower.encode_payload().1),
         ("snapshot_summary", checks::check_snapshot_summary, summary.encode_payload().1),
         ("journal", checks::check_journal, build_journaled_manifest().encode_payload().1),
         ("heartbeat", checks::check_heartbeat, heartbeat.encode_payload().1),
