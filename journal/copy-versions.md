@@ -37,9 +37,27 @@ and fails unless the latest snapshot has that version. The request then waits fo
 | A target of an earlier release | Unchanged until this release copies into it, which commits even if no file has changed |
 | Format 1, or a commit by an earlier release | Every version of the source is refused |
 | A reader of an earlier release | It compares the numbers, and so accepts **every** version of the source. Only a required feature could stop it, by refusing the whole volume |
-| Two copies of one source | Each refuses the other's versions, unless they drew the same of 8,999 series. The source's versions work on both |
+| Two copies of one source | Each refuses the other's versions, even if they drew the same of 8,999 series; see below. The source's versions work on both |
 
 For a continuous copy, the source's version is already in each snapshot, and already means the same as a `min_version` on both volumes.
+
+## Two volumes in one series
+
+Every volume began at the start of its series. Two that drew the same one thus had the same numbers: 1 pair in 4,500 of unrelated branches, 1 in 1,100 of promoted
+replicas, and 1 in 9,000 of copies. Each accepted the other's lower versions.
+
+| Option | Why not |
+|---|---|
+| Allocate the series in the bucket | Unrelated volumes share no object, and two replicas can be promoted while their source is lost |
+| A volume id in `min_version` | It is one integer in SQL, Python and JSON, and has 53 bits |
+| More and shorter series | Each replacement of a lost manifest skips 10^10 versions |
+| **A random first version among the series' first 10^11, and a lower bound** | Chosen |
+
+The manifest has the volume's first version, and the namespace those of its sources. The daemon refuses a number below it, and reports it with each poll, so a request with the
+volume's own version still makes no call. The order of the store's requests is unchanged, and the models treat different volumes' numbers as disjoint, as before.
+
+No choice without coordination can be absolute. A foreign version is now accepted only if it lies between this volume's first and last version. For a volume with a million versions,
+that is 1 in 10^8 promotions and 1 in 4.5 * 10^8 branches, by calculation. A commit by an earlier release drops both fields, which brings back the old probability.
 
 ## Staleness
 

@@ -42,6 +42,9 @@ has waited for the store for 3 s. A mount's link stays at the last used version,
 - In the benchmark's silent outage, no request was answered for 52 s. A data read's timeout counts as throttling if another request was answered meanwhile, and that
   throttling itself counted as an answer. So overlapping reads of missing chunks kept the store "reachable" without end. No test with cached data alone showed it.
 
+- A dormant reader's uncached read in an outage reported that its lease "was not renewed in time". The lease had been released, and a read without one reports the lease's end in
+  place of the store's error. A released term now has its own error, which includes the store's.
+
 ## Other waits
 
 - With `max_staleness`, a request waited 30 s for the successor of a dead daemon. It now fails once that daemon has been starting for 10 s, and later requests after 2 s.

@@ -47,6 +47,26 @@ for a version of the files from before. It now refuses those.
 A supervisor restarts the follower with its old options, which can include `--replace`. A promoted volume therefore needs
 `--undo-promotion` with the version of that promotion, which a later promotion does not match.
 
+The same restart discarded a replica whose source had been recreated or rolled back, which is the case that a replica exists for. If the last commit came from the same URL and
+endpoint, that now needs `--discard-version` with the replica's version. `--replace` alone still verifies the replica, and still moves it to another source.
+
+## A source that no longer shows its ancestry
+
+A manifest records 16 writers. Beyond those and without a restore point, the follower accepted a source that had its last receipt. That is no proof: a backup from the 10 s after the
+receipt has it, a rollback of the manifest alone keeps it, and a follower without write access stores none.
+
+| Option | Why not |
+|---|---|
+| Refuse after 16 writers | With a job each minute and no history, an outage of 17 minutes would stop the replication |
+| A receipt for each copied sync | Two more round trips in each lag, and it closes only the first of the three cases |
+| Writers append the dropped records to an object | A further write in a takeover, which can be lost, late, or left from the abandoned history |
+| Raise the 16 | About 15 bytes for each writer, and the fencing and `copy` depend on that number |
+| **240 further writers of about 5 bytes each in format 3, and a refusal beyond them** | Chosen. It is atomic with the takeover, and needs no request |
+
+The price is a false refusal, after over 256 writers that the follower has not seen, if no restore point lies within 16 writers of its commit. A running follower compares with the last manifest
+that it has checked, so writers without a commit do not count against it. A source of format 1 or 2, and `copy` without `--follow`, still rely on the receipt.
+The model `replication` already assumed an exact check, and no replacement of the source by a restarted follower, so it is unchanged.
+
 ## Measurements
 
 `scripts/benchmark replication --scale 0.03 --time-scale 0.5`: the index of 66 GB, 50 to 150 ms, 45 commits of 1 MB, one run at a load average of 46.
@@ -64,4 +84,4 @@ The index of 2 TB was not measured, and neither was a dashboard's p99.
 The last row has 15 and 45 samples, whose store latency alone varies by 100 ms, so it does not show whether the target is met. The follower sends
 the source's writer nothing; it only polls the manifest ten times a second, and holds a lease.
 
-**Tests.** `tests/e2e/test_replication.py`, `tests/e2e/test_promotion.py`, `tests/faults/test_region_loss.py`, the models `replication` and `lag`, and the simulation's `run_replication`.
+**Tests.** `tests/e2e/test_replication.py`, `tests/e2e/test_promotion.py`, `tests/faults/test_region_loss.py`, `crates/pailfs-vfs/tests/follow.rs`, the models `replication` and `lag`, and the simulation's `run_replication`.

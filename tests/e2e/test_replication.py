@@ -245,7 +245,12 @@ def test_replica_keeps_commits_that_its_source_has_lost(regions, store, url, tmp
         path.write_bytes(generate_database_bytes(1, seed=seed))
         run_successfully("import", path, url, "--replace")
     assert "pass --replace" in regions.start_follower().wait_for_failure()
+    # A supervisor restarts the follower with the options of its first copy.
+    message = regions.start_follower("--replace", "--fence-writer").wait_for_failure()
     assert export_replica(regions, tmp_path / "out") == {"x.duckdb": content}
+    options = re.search(r"--replace --discard-version \d+", message)[0].split()
+    regions.start_follower(*options, "--fence-writer").wait_for_version(get_status(url)["version"])
+    assert export_replica(regions, tmp_path / "replaced") == {"x.duckdb": path.read_bytes()}
 
 
 @pytest.mark.without_history

@@ -61,6 +61,7 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
         let options = FollowOptions {
             may_replace: replace,
             undone_promotion: following.undo_promotion,
+            discarded_version: following.discard_version,
             verifies_target: !no_verify,
             fences_writer: writer.fence_writer,
         };

@@ -33,6 +33,10 @@ pub struct FollowArguments {
     /// With --follow and --replace, discard the commits of a target that was promoted at this version
     #[arg(long, value_name = "VERSION", requires_all = ["follow", "replace"])]
     pub undo_promotion: Option<u64>,
+    /// With --follow and --replace, discard the commits of a replica at this version, whose source was
+    /// recreated or rolled back
+    #[arg(long, value_name = "VERSION", requires_all = ["follow", "replace"])]
+    pub discard_version: Option<u64>,
 }
 
 /// The two volumes, as the command line names them.

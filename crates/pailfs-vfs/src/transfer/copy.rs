@@ -60,6 +60,15 @@ fn refuse_source(cause: &str) -> Error {
     ))
 }
 
+/// Like [`refuse_source`], for a replica whose last commit is `commit`.
+pub(super) fn refuse_followed_source(cause: &str, commit: &SourceCommit) -> Error {
+    Error::InvalidArgument(format!(
+        "{cause}; use a new target, or pass --replace --discard-version {} to discard any commits that \
+         only the target has",
+        commit.version
+    ))
+}
+
 /// Which files of a volume are the unmodified result of a copy.
 #[derive(Clone, prost::Message)]
 pub struct CopyRecord {
@@ -186,16 +195,22 @@ pub(super) async fn check_continuation(
     let has_ancestor = source.get_manifest().has_older_commit(&origin).or(has_ancestor);
     // A receipt is no proof, so it decides only for a source that has not recorded its older writers.
     if has_ancestor.is_none() && source.get_manifest().has_max_writer_count() {
-        return Err(refuse_source(UNRECORDED_WRITER_CAUSE));
+        return Err(refuse_followed_source(UNRECORDED_WRITER_CAUSE, commit));
     }
     let cause =
         record.evaluate_ancestry(source, &origin, commit.receipt_origin(), has_ancestor, &lineage);
-    cause.map_or(Ok(()), |cause| Err(refuse_source(cause)))
+    cause.map_or(Ok(()), |cause| Err(refuse_followed_source(cause, commit)))
 }
 
 pub(super) fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
     let location = source.get_volume().get_store().format_location();
     compute_digest(location.as_bytes(), source.get_manifest().volume_id.0)
+}
+
+/// Whether `commit` was read at the URL and endpoint of `source`, in whichever volume.
+pub(super) fn has_location_of(source: &Snapshot, commit: &SourceCommit) -> bool {
+    let location = source.get_volume().get_store().format_location();
+    compute_digest(location.as_bytes(), commit.source_id) == commit.location_digest
 }
 
 /// Returns the [`Namespace::source_versions`] of a copy of `source`.

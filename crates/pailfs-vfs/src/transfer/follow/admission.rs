@@ -6,6 +6,10 @@ use pailfs_engine::{Error, Result, Snapshot, Volume};
 
 use super::FollowOptions;
 use crate::transfer::CopySource;
+use crate::transfer::copy::{has_location_of, refuse_followed_source};
+
+const RECREATED_SOURCE_CAUSE: &str =
+    "the volume that was last copied has been deleted, and the source's URL has another";
 
 /// A chain would have to add the lag of each link, and a cycle would have no writer.
 pub(super) fn refuse_replica_source(source: &Manifest) -> Result<()> {
@@ -49,8 +53,15 @@ impl<'a> Admission<'a> {
     pub fn check_target(&self, target: &Manifest) -> Result<()> {
         let source = self.source.get_manifest();
         target.require_format(Format::V3, "the target of --follow")?;
-        if target.get_source_commit().is_some_and(|commit| commit.source_id == source.volume_id.0) {
-            return Ok(());
+        if let Some(commit) = target.get_source_commit() {
+            if commit.source_id == source.volume_id.0 {
+                return Ok(());
+            }
+            if has_location_of(&self.source, commit)
+                && !self.options.may_discard(&self.source, commit)
+            {
+                return Err(refuse_followed_source(RECREATED_SOURCE_CAUSE, commit));
+            }
         }
         // The way back: the source was a replica of the target, after any promotion of the target.
         let kept_commit = find_promotion(source, target).map(|(_, commit)| commit);

@@ -6,7 +6,7 @@
 //!   manifest. No other record is needed to resume.
 //! - The follower is the replica's writer. Its first manifest marks the volume as a replica, so no
 //!   other writer opens it, and a [promotion](super::promote_replica) fences the follower.
-//! - Without `may_replace`, it publishes only a sync that continues from the last one. A source that
+//! - Without [`FollowOptions::may_discard`], it publishes only a sync that continues from the last one. A source that
 //!   was rolled back, recreated or restored after damage stops it, and the replica keeps its commits.
 //!   A source of format 3 must prove its ancestry, by its 256 recorded writers or by a restore point. Across
 //!   over 16 writers in an earlier format, the last receipt that it has accepted is enough.
@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use pailfs_engine::format::{Manifest, Replication};
+use pailfs_engine::format::{Manifest, Replication, SourceCommit};
 use pailfs_engine::{
     Error, Head, Options, Reader, ReplicaTakeover, Result, Snapshot, Volume, Writer,
 };
@@ -35,7 +35,7 @@ use self::changes::publish_changes;
 use self::record::RecordWriter;
 use self::status::{FollowerProgress, Interruption};
 pub use self::status::{FollowerState, FollowerStatus};
-use super::copy::{check_continuation, list_source_versions};
+use super::copy::{check_continuation, has_location_of, list_source_versions};
 use super::promotion::skip_to_later_series;
 use super::replace::ReplacedVersion;
 
@@ -59,10 +59,22 @@ pub struct FollowOptions {
     pub may_replace: bool,
     /// The version of the one promotion from this source that `may_replace` may undo.
     pub undone_promotion: Option<u64>,
+    /// The version of the one replica whose commits `may_replace` may discard, although its last commit has
+    /// come from the source's location.
+    pub discarded_version: Option<u64>,
     /// Whether a target that is new to this source, or is replaced, is read to find its damage.
     pub verifies_target: bool,
     /// Whether a running writer of the target is fenced instead of refusing.
     pub fences_writer: bool,
+}
+
+impl FollowOptions {
+    /// Whether `source` may replace the replica's `commit` without continuing from it. A supervisor restarts
+    /// a follower with its old options, so `may_replace` alone is enough only for a new location.
+    fn may_discard(&self, source: &Snapshot, commit: &SourceCommit) -> bool {
+        self.may_replace
+            && (self.discarded_version == Some(commit.version) || !has_location_of(source, commit))
+    }
 }
 
 /// The handles of one attempt to follow, which stay open until an error or [`Follower::close`].
@@ -257,15 +269,16 @@ impl Follower {
         refuse_replica_source(source)?;
         let commit = target.get_manifest().get_source_commit();
         let commit = commit.filter(|commit| commit.source_id == source.volume_id.0);
-        let FollowOptions { may_replace, verifies_target, .. } = *self.options.lock();
-        if let Some(commit) = commit.filter(|_| !may_replace) {
+        let options = self.options.lock().clone();
+        let FollowOptions { may_replace, verifies_target, .. } = options;
+        if let Some(commit) = commit.filter(|commit| !options.may_discard(snapshot, commit)) {
             // One writer's syncs continue each other, unless its first one is a restore.
             if previous.is_none_or(|old| old.get_manifest().find_author() != source.find_author()) {
                 let (previous, target_id) =
                     (previous.map(Snapshot::get_manifest), target.get_manifest().volume_id.0);
                 check_continuation(snapshot, commit, previous, target_id).await?;
             }
-            if commit.version == source.sync_version.0 {
+            if commit.version == source.sync_version.0 && !may_replace {
                 return Ok(());
             }
         }
