@@ -9,7 +9,8 @@ import duckdb
 ENTRY_SEPARATOR = b"\xf5ENTRY"
 ENTRY_PREFIX_BYTES = 16
 SCHEMA = """
-    CREATE TABLE t (id INT, d DOUBLE, i INTERVAL, s STRUCT(a INT), l TEXT[], e ENUM('a'), n DECIMAL);
+    CREATE TABLE t (id INT, d DOUBLE, i INTERVAL, s STRUCT(a INT), l TEXT[], e ENUM('a'),
+        n DECIMAL);
     INSERT INTO t VALUES (1, 1, '1 day', {a: 1}, ['x'], 'a', 1), (2, 2, NULL, NULL, NULL, NULL, 2);
     CREATE SEQUENCE q; CREATE MACRO m(x) AS x; CREATE TABLE u (x INT); CREATE INDEX j ON u (m(x));
 """
@@ -18,7 +19,8 @@ STATEMENTS = [
     "UPDATE t SET d = 0, i = '1 month'; UPDATE t SET n = NULL; UPDATE t SET n = 1, s = {a: 2}",
     "UPDATE t SET l = ['y']; UPDATE t SET id = 3",
     "ALTER TABLE t ADD c INT DEFAULT 1; ALTER TABLE t RENAME c TO b; ALTER TABLE t DROP b",
-    "ALTER TABLE t ALTER d TYPE INT; ALTER TABLE t ALTER id SET NOT NULL; ALTER TABLE t RENAME TO v",
+    "ALTER TABLE t ALTER d TYPE INT; ALTER TABLE t ALTER id SET NOT NULL",
+    "ALTER TABLE t RENAME TO v; INSERT INTO v (id) VALUES (5)",
     "ALTER TABLE t ADD PRIMARY KEY (id); COMMENT ON TABLE t IS 'c'; COMMENT ON COLUMN t.d IS 'c'",
     "BEGIN; DROP SEQUENCE q; DROP TABLE t; CREATE VIEW w AS SELECT 1; COMMIT",
     "BEGIN; DROP INDEX j; CREATE OR REPLACE MACRO m(x) AS x + 1; COMMIT",
@@ -27,8 +29,8 @@ STATEMENTS = [
 
 def generate_wal(statements: str, storage_version: str) -> bytes:
     """Return the WAL of `statements`, which follow a checkpoint of `SCHEMA`."""
-    config = {"autoinstall_known_extensions": False}
-    with tempfile.TemporaryDirectory() as directory, duckdb.connect(config=config) as connection:
+    with tempfile.TemporaryDirectory() as directory, duckdb.connect() as connection:
+        connection.execute("SET autoinstall_known_extensions = false")
         connection.execute(f"ATTACH '{directory}/x.duckdb' (STORAGE_VERSION '{storage_version}')")
         connection.execute(f"USE x; {SCHEMA}; CHECKPOINT; {statements}")
         return Path(directory, "x.duckdb.wal").read_bytes()

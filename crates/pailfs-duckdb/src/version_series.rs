@@ -113,7 +113,8 @@ mod tests {
 
     #[test]
     fn volumes_in_one_series_have_different_first_versions() {
-        let choices: [(fn(u64) -> u64, u64); 3] = [
+        type ChooseStart = fn(u64) -> u64;
+        let choices: [(ChooseStart, u64); 3] = [
             (|random| choose_branch_start(&[], 9, random), SERIES_COUNT / 2),
             (|random| choose_series_start(&[], || random), SERIES_COUNT - 1),
             (|random| choose_later_series_start(9, &[], || random), (SERIES_COUNT - 1) / 8),

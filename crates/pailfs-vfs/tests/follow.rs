@@ -26,15 +26,17 @@ impl Regions {
 
     /// Opens a writer that commits the file `name`, and returns that version.
     async fn commit_file(&self, name: &str) -> Version {
-        let directory = WritableDirectory::open(&self.connect_source()).await.unwrap();
-        directory.create_file(name).unwrap().sync().await.unwrap();
+        let directory =
+            WritableDirectory::open(&self.connect_source()).await.expect("a writer opens");
+        let file = directory.create_file(name).expect("the name is valid");
+        file.sync().await.expect("the store accepts the sync");
         directory.get_writer().close().await;
         directory.get_writer().get_snapshot().get_manifest().sync_version
     }
 
     async fn open_idle_writers(&self, writer_count: usize) {
         for _ in 0..writer_count {
-            Writer::open(&self.connect_source()).await.unwrap().close().await;
+            Writer::open(&self.connect_source()).await.expect("a writer opens").close().await;
         }
     }
 
@@ -72,7 +74,7 @@ async fn restart_follower(is_rolled_back: bool, writer_count: usize) -> Result<(
     regions.commit_file("first").await;
     let mut backup = regions.source.objects.lock().clone();
     let version = regions.commit_file("copied").await;
-    regions.follow_source(async |_| version).await.unwrap();
+    regions.follow_source(async |_| version).await.expect("the first copy succeeds");
     if is_rolled_back {
         let mut objects = regions.source.objects.lock();
         backup.insert("lineage".into(), objects["lineage"].clone());
