@@ -34,7 +34,8 @@ database file is unchanged since the branch started.
 
 That still refused a publish if the writer was killed before that sync. The next writer then removes the WAL, and stores no header, so the last sync is not
 by the header's writer. That looks like a `restore` that has dropped the WAL's commits, and only the removed WAL can tell the two apart. The creation therefore
-records whether the WAL is obsolete. It reads the two headers only if the database was modified after the WAL, so a creation during ingest sends no further request.
+records whether the WAL is obsolete. It reads the two headers only if the last sync can have written the database's, so a creation during ingest usually sends no further request.
+A wrong guess: that the files' modification times show this. The daemon receives the WAL's last write after the header, in the same sync.
 A WAL of a storage format before 1.3 has no checkpoint number, and that publish is still refused.
 
 ## Measurements

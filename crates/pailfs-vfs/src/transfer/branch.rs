@@ -86,11 +86,18 @@ async fn has_obsolete_wal(snapshot: &Snapshot, files: &Namespace) -> Result<bool
     let [(name, database), (wal_name, wal)] = Vec::from_iter(&files.files)[..] else {
         return Ok(false);
     };
-    // The times only spare the two reads for a WAL that has received a later commit.
-    if *wal_name != format!("{name}{WAL_SUFFIX}") || wal.modified_at > database.modified_at {
+    // Unless the last sync can have written the header, the reads would only delay the creation.
+    let (manifest, header_key) = (snapshot.get_manifest(), database.get_chunk_key(0));
+    let header_keys = header_key..=header_key;
+    let may_have_new_header = manifest.chunks.layers.iter().any(|layer| {
+        layer.version >= manifest.sync_version
+            && !(layer.find_inline_entries(&header_keys).is_empty()
+                && layer.find_tables(&header_keys).is_empty())
+    });
+    if *wal_name != format!("{name}{WAL_SUFFIX}") || !may_have_new_header {
         return Ok(false);
     }
-    let chunks = snapshot.read_chunks(&[database.get_chunk_key(0), wal.get_chunk_key(0)]).await?;
+    let chunks = snapshot.read_chunks(&[header_key, wal.get_chunk_key(0)]).await?;
     Ok(wal.size > 0 && is_wal_checkpointed(&chunks[0], &chunks[1]))
 }
 
