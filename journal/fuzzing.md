@@ -58,3 +58,33 @@ Not fuzzed: the engine running on an accepted manifest.
 ## After the changes of both protocols
 
 180 s each, on a loaded machine, with no failure: `socket_frame` 0.9 million inputs, `peer_message` 4.1 million, and `duckdb_metadata`, in its first run, 0.9 million.
+
+## After format 3
+
+New targets: `wal`, `checkpoint_summary` and `record`, which covers pins, followers' records, the lineage, and the owner and dormancy records. The manifest's samples now include a branch
+and a replica, and `socket_frame` decodes the new reply to a takeover.
+
+`wal` starts from WALs of stock DuckDB in two storage formats. An input separates its entries by a marker, so that a mutation of one entry's length leaves the others intact. The target asserts that
+an inspection in pieces finds the same first hazard as one of the whole file, and that a replay in parts or in two steps gets the bytes of a single one.
+
+There was no panic and no oversized allocation in the product. Two kinds of inconsistent payload were accepted, each found within 230,000 inputs:
+
+| Accepted | Consequence | Now |
+|---|---|---|
+| A base whose last epoch is not below the branch's | The branch's new objects would be read from the base | The manifest is rejected |
+| A source version near 2^64 | A promotion's new series would wrap | The namespace is rejected, and so is a manifest with such a copied version |
+
+The runs after those fixes had no failure. Each used one core of a machine with a load average of 60 to 240. The rows of 180 s, and `wal`, ran before the fixes, which do not affect them.
+
+| Target | Seconds | Inputs | Edges covered |
+|---|---|---|---|
+| `manifest` | 240 | 1.6 million | 5,502 |
+| `journal` | 240 | 1.4 million | 4,952 |
+| `namespace` | 240 | 1.6 million | 2,385 |
+| `record` | 180 | 0.5 million | 1,435 |
+| `wal` | 780 | 0.4 million | 2,850 |
+| `checkpoint_summary` | 180 | 1.4 million | 195 |
+| `socket_frame` | 180 | 1.2 million | 2,787 |
+| `peer_message` | 180 | 5.5 million | 1,441 |
+
+Not fuzzed, since their parsers are private to their crates: the keys of pins, segments and peers' records, and the record of a `copy`.
