@@ -5,8 +5,8 @@ import subprocess
 
 from testkit.mount import REPOSITORY_ROOT
 
-MAX_USER_MANUAL_WORD_COUNT = 14_300
-MAX_INTERNALS_WORD_COUNT = 4_200
+MAX_USER_MANUAL_WORD_COUNT = 14_100
+MAX_INTERNALS_WORD_COUNT = 4_400
 
 
 def list_pages(*patterns):
