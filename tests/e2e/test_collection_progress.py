@@ -25,7 +25,8 @@ def store_orphans(store, url, tmp_path, object_count):
     """Creates a volume with `object_count` orphans, and returns their keys."""
     import_generated_file(url, tmp_path, 1)
     run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
-    keys = {f"{list_log_keys(store)[0][:-4]}{1000 + index}" for index in range(object_count)}
+    prefix = list_log_keys(store)[0][:-4]
+    keys = {f"{prefix}{1000 + index}" for index in range(object_count)}
     for key in keys:
         store.put_object(key, b"orphan")
     return keys

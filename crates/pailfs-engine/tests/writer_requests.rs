@@ -196,3 +196,20 @@ async fn commits_wait_for_a_slow_flush_and_continue_beside_a_blocked_one() {
         assert_eq!(max_layer_count, expected_layer_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn close_waits_for_a_slow_upload_of_an_inline_object_and_not_for_a_blocked_one() {
+    for (upload_seconds, expected_close_seconds, expected_log_count) in [(1, 1, 1), (3600, 2, 0)] {
+        let backend = Arc::<MemoryBackend>::default();
+        let options = Options { is_bulk_transfer: true, ..Options::default() };
+        let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
+        backend.put_delays.lock().insert("logs", Duration::from_secs(upload_seconds));
+        commit_chunks(&writer, 1).await.unwrap();
+        let started_at = Instant::now();
+        writer.close().await;
+        assert_eq!(started_at.elapsed().as_secs_f64().round() as u64, expected_close_seconds);
+        let objects = backend.objects.lock();
+        let log_count = objects.keys().filter(|key| key.starts_with("logs/")).count();
+        assert_eq!(log_count, expected_log_count);
+    }
+}

@@ -27,7 +27,7 @@ const LARGE_SEGMENT_FACTOR: usize = 8;
 /// If the store keeps refusing segments, the oldest entries beyond this size are dropped. Commits
 /// continue, and the task error `journal` shows the cause.
 const MAX_ENTRY_BYTES: usize = 4 << 20;
-/// How long a segment waits for the uploads of its inline objects, instead of carrying them.
+/// How long a segment or a close waits for the uploads of inline objects.
 const INLINE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const SEGMENT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Commit times increase, unless the clock has stepped back by more than this.
@@ -104,13 +104,14 @@ impl JournalRecorder {
             || byte_count >= min_bytes && entries.count() >= MIN_SEGMENT_ENTRY_COUNT
     }
 
-    /// Removes the inline objects of `manifest` whose uploads are confirmed within a timeout.
-    async fn remove_stored_objects(&self, manifest: &mut Manifest) {
+    /// Returns the inline objects of `manifest` whose uploads are confirmed within a timeout.
+    pub async fn wait_for_inline_uploads(&self, manifest: &Manifest) -> Vec<ObjectId> {
         let mut uploads = self.inline_uploads.lock().clone();
         uploads.retain(|object_id, _| manifest.inline_objects.contains_key(object_id));
         let confirmations = join_all(uploads.values().map(|stored| stored.wait()));
         drop(timeout(INLINE_UPLOAD_TIMEOUT, confirmations).await);
-        manifest.inline_objects.retain(|id, _| uploads.get(id).is_none_or(|u| !u.initialized()));
+        uploads.retain(|_, stored| stored.initialized());
+        uploads.into_keys().collect()
     }
 }
 
@@ -140,7 +141,8 @@ pub(crate) async fn store_segments(state: Arc<WriterState>, opened_at: Duration)
 }
 
 async fn store_segment(state: &WriterState, mut head: Manifest) -> Result<()> {
-    state.journal.remove_stored_objects(&mut head).await;
+    let stored_ids = state.journal.wait_for_inline_uploads(&head).await;
+    head.inline_objects.retain(|object_id, _| !stored_ids.contains(object_id));
     let key = SegmentName::new(&head).format_key();
     state.volume.get_persistent_store(Priority::Foreground).put(&key, head.encode()).await?;
     state.journal.stored_version.store(head.version.0, Relaxed);

@@ -38,7 +38,7 @@ pub use batch::Batch;
 use bytes::Bytes;
 pub(crate) use committer::Edit;
 use futures::FutureExt;
-use futures::future::{OptionFuture, join3};
+use futures::future::{OptionFuture, join, join3};
 pub(crate) use idle_check::FIRST_LEASE_TIMEOUT;
 pub(crate) use log_object::LogObject;
 pub(crate) use notice::NoticeSender;
@@ -409,12 +409,20 @@ impl Writer {
         }
         // The last round has usually stored the restore point. If this attempt fails too, the next
         // writer stores it.
-        drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point()).await);
+        let point = tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point());
+        drop(join(point, self.wait_for_inline_uploads()).await);
         let (state, failure) = (&self.state, self.state.fail(Error::Closed));
         let probe_deletes = state.volume.store.wait_for_probe_deletes();
         let keeps_lease = self.is_lease_only_evidence().await;
         let release = OptionFuture::from((!keeps_lease).then(|| state.lease.release()));
         drop(join3(release, state.announce_close(&failure), probe_deletes).await);
+    }
+
+    /// The close cancels the uploads. The next writer would copy an object that is only inline.
+    async fn wait_for_inline_uploads(&self) {
+        let snapshot = self.get_snapshot();
+        let uploads = self.state.journal.wait_for_inline_uploads(snapshot.get_manifest());
+        drop(self.state.run_until_failure(uploads.map(Ok)).await);
     }
 
     /// Runs a round, and publishes its deletes. Otherwise every later writer would repeat them.
