@@ -1,6 +1,7 @@
 #include "adapter/connection_state.hpp"
 
 #include "adapter/default_database.hpp"
+#include "adapter/process_exit.hpp"
 #include "adapter/query_reads.hpp"
 #include "common/background_references.hpp"
 #include "common/cancellation.hpp"
@@ -19,6 +20,7 @@ void RegisterStates(ClientContext &context) {
 	RegisterAttachLock(context);
 	RegisterCancellationState(context);
 	RegisterDefaultDatabase(context);
+	RegisterExitGuard(context);
 	RegisterLiveContext(context);
 	RegisterQueryReads(context);
 	RegisterInvalidationObserver(context);

@@ -1,7 +1,11 @@
 #include "adapter/process_exit.hpp"
 
 #include "common/background_task.hpp"
+#include "duckdb/main/client_context_state.hpp"
+#include "duckdb/main/settings.hpp"
 
+#include <optional>
+#include <pthread.h>
 #include <unistd.h>
 
 // Keeps this library's statics, which in the static build include DuckDB's, from being destroyed. A host such as a JVM
@@ -10,15 +14,61 @@ extern "C" int __cxa_atexit(void (*)(void *), void *, void *) noexcept { // NOLI
 	return 0;
 }
 
+// Replaces `__cxa_thread_atexit` in the static build's copy of DuckDB; see duckdb.mk. That copy's thread-local cache of
+// settings is constructed later than the host's, and would be destroyed before a host's destructor that runs a query.
+// The destructor of a pthread key runs after all thread-local destructors, and not at `exit`.
+extern "C" int pailfs_defer_thread_local_destructor(void (*destructor)(void *), void *object, void *) noexcept {
+	struct Entry {
+		void (*destructor)(void *);
+		void *object;
+		Entry *next;
+	};
+	static const auto key = [] {
+		auto destroy_objects = [](void *first_entry) {
+			for (std::unique_ptr<Entry> entry(static_cast<Entry *>(first_entry)); entry; entry.reset(entry->next)) {
+				entry->destructor(entry->object);
+			}
+		};
+		pthread_key_t new_key {};
+		return pthread_key_create(&new_key, destroy_objects) == 0 ? std::optional(new_key) : std::nullopt;
+	}();
+	// Without a key or memory, the object is never destroyed.
+	if (!key) {
+		return 0;
+	}
+	auto entry = new (std::nothrow) Entry {destructor, object, static_cast<Entry *>(pthread_getspecific(*key))};
+	if (entry && pthread_setspecific(*key, entry) != 0) {
+		delete entry;
+	}
+	return 0;
+}
+
 namespace pailfs {
 namespace {
 
+atomic<bool> is_exiting {false};
+
+// The CLI destroys its shell before `exit`, and its planner hook reads the shell for every statement of the instance.
+// A replay that StopThreads cancels runs ROLLBACK. If that fails, the connection's destructor rolls back instead.
+struct ExitGuard : ClientContextState {
+	void QueryBegin(ClientContext &context) override {
+		if (is_exiting && gettid() != getpid() && Settings::Get<DuckDBAPISetting>(context) == "cli") {
+			throw InterruptException();
+		}
+	}
+};
+
 void StopThreads() {
+	is_exiting = true;
 	stop_readers();
 	StopBackgroundTasks();
 }
 
 } // namespace
+
+void RegisterExitGuard(ClientContext &context) {
+	context.registered_state->GetOrCreate<ExitGuard>("pailfs_exit_guard");
+}
 
 // `exit` destroys DuckDB's statics while a background thread can be using them. It first runs the thread-local
 // destructors of its caller, and then the `atexit` handlers, after those of any static that was constructed later.
