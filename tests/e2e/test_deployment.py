@@ -1,4 +1,4 @@
-"""Mounts under a supervisor: the recipes in deploy/, SIGTERM, and `multiprocessing`."""
+"""Mounts under a supervisor: the recipes in deploy/mount, SIGTERM, and `multiprocessing`."""
 
 import configparser
 import multiprocessing
@@ -19,7 +19,7 @@ from e2e.commands import export_files, get_status, run_program, start_command
 from e2e.support import is_mounted, wait_until, write_file
 from testkit.mount import REPOSITORY_ROOT, get_pailfs_binary, run_pailfs
 
-UNIT_PATH = REPOSITORY_ROOT / "deploy/pailfs@.service"
+UNIT_PATH = REPOSITORY_ROOT / "deploy/mount/pailfs@.service"
 INSTALLED_BINARY = "/usr/local/bin/pailfs"
 
 
@@ -52,7 +52,7 @@ def build_unit_arguments(url, directory):
 
 def build_sidecar_arguments(url, directory):
     """Returns the arguments of the sidecar and of its probe, with `directory` as the root."""
-    manifest = yaml.safe_load((REPOSITORY_ROOT / "deploy/kubernetes.yaml").read_text())
+    manifest = yaml.safe_load((REPOSITORY_ROOT / "deploy/mount/kubernetes.yaml").read_text())
     [sidecar] = manifest["spec"]["template"]["spec"]["initContainers"]
 
     def localize_arguments(arguments):

@@ -1,5 +1,5 @@
 # An image with pailfs. Not tested with a container engine. From the repository root:
-#   docker build --file deploy/Dockerfile --tag pailfs .
+#   docker build --file deploy/mount/Dockerfile --tag pailfs .
 
 FROM rust:1.95-bookworm AS build
 RUN apt-get update && apt-get install --yes --no-install-recommends python3-venv
