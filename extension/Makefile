@@ -2,23 +2,29 @@
 #
 #   make           the headers-only build, beside the pailfs binary: $(CARGO_TARGET_DIR)/release
 #   make static    the build with its own copy of DuckDB, in $(CARGO_TARGET_DIR)/release/static
+#   make release   the static build with the binary EMBEDDED_BINARY inside, for scripts/release
 #   make lint      clang-format and clang-tidy, which must be on PATH
 #
 # DUCKDB_SOURCE=DIRECTORY compiles against that checkout of DuckDB, instead of the source in the crate
 # libduckdb-sys. The static build then also needs DUCKDB_LIBRARY, the archives built from it.
 #
+# To cross-compile, set CARGO_BUILD_TARGET, CXX and AR.
+#
 # Paths are relative by default, because make cannot handle a space in the checkout's path.
 
 DUCKDB_VERSION := v$(shell sed -n 's/^dependencies = .*"duckdb==\([^"]*\)".*/\1/p' ../pyproject.toml)
 CARGO_TARGET_DIR ?= ../target
-RELEASE := $(CARGO_TARGET_DIR)/release
+CARGO_OUTPUT := $(CARGO_TARGET_DIR)$(CARGO_BUILD_TARGET:%=/%)
+RELEASE := $(CARGO_OUTPUT)/release
 BUILD ?= $(CARGO_TARGET_DIR)/extension$(subst /,-,$(abspath $(DUCKDB_SOURCE)))
 OUTPUT ?= $(RELEASE)
-CRATE_SOURCE := $(CARGO_TARGET_DIR)/duckdb-$(DUCKDB_VERSION)
+SOURCE_DIRECTORY ?= $(CARGO_TARGET_DIR)
+CRATE_SOURCE := $(SOURCE_DIRECTORY)/duckdb-$(DUCKDB_VERSION)
+CRATE_LIBRARY := $(CARGO_TARGET_DIR)/duckdb-$(DUCKDB_VERSION)/libduckdb.a
 DUCKDB := $(or $(DUCKDB_SOURCE),$(CRATE_SOURCE))
 DUCKDB_MARKER := $(if $(DUCKDB_SOURCE),$(DUCKDB)/src/include/duckdb.hpp,$(DUCKDB)/manifest.json)
-PLATFORM := linux_$(if $(filter aarch64,$(shell uname -m)),arm64,amd64)
-DUCKDB_LIBRARY ?= $(DUCKDB)/libduckdb.a
+PLATFORM := linux_$(if $(filter aarch64%,$(or $(CARGO_BUILD_TARGET),$(shell uname -m))),arm64,amd64)
+DUCKDB_LIBRARY ?= $(if $(DUCKDB_SOURCE),$(DUCKDB)/libduckdb.a,$(CRATE_LIBRARY))
 RUST_LIBRARY := $(RELEASE)/libpailfs_extension.a
 PLACEHOLDER_PREFIX := pailfs-host-placeholder-
 
@@ -27,9 +33,10 @@ LDFLAGS ?= -s
 # With other flags, Cargo would rebuild the Rust library that all builds share.
 unexport CXXFLAGS LDFLAGS
 COMPILE := $(CXX) -std=c++17 -DNDEBUG -fPIC -fvisibility=hidden -ffunction-sections -fdata-sections $(CXXFLAGS)
-INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/include \
+INCLUDES := -Icpp -isystem $(CARGO_OUTPUT)/cxxbridge -isystem $(DUCKDB)/src/include \
 	-isystem $(DUCKDB)/third_party/fmt/include -isystem $(DUCKDB)/third_party/utf8proc/include
 LOADER_DEFINES := -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"'
+RELEASE_DEFINES := -DEMBEDDED_BINARY_PATH='"$(EMBEDDED_BINARY)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
 OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*/*.cpp))
 BRIDGES := $(wildcard src/bridge.rs src/*/bridge.rs src/*/*/bridge.rs)
@@ -37,16 +44,20 @@ BRIDGES := $(wildcard src/bridge.rs src/*/bridge.rs src/*/*/bridge.rs)
 ifneq ($(findstring -fsanitize,$(CXXFLAGS)),)
 OBJECTS += $(BRIDGES:%=$(BUILD)/generated/%.o)
 endif
+STATIC_INPUTS := $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LIBRARY) $(OUTPUT)/pailfs.inputs
+RELEASE_OBJECTS := $(patsubst release/%.cpp,$(BUILD)/release/%.o,$(wildcard release/*.cpp))
 
 # Appends the metadata that DuckDB checks before it loads a file: eight fields, and no signature.
 APPEND_FOOTER = python3 -c 'import sys; sys.stdout.buffer.write(b"".join( \
 	field.encode().ljust(32, b"\0") for field in sys.argv[1:]) + bytes(256))' \
 	"" "" "" CPP 0.1.0 $(DUCKDB_VERSION) $(PLATFORM) 4 >>$@.partial && mv $@.partial $@
 
-.PHONY: headers-only static duckdb-version duckdb-source duckdb-library lint FORCE
+.PHONY: headers-only static release static-inputs duckdb-version duckdb-source duckdb-library lint FORCE
 .DELETE_ON_ERROR:
 headers-only: $(OUTPUT)/pailfs.duckdb_extension
 static: $(OUTPUT)/static/pailfs.duckdb_extension
+release: $(OUTPUT)/embedded/pailfs.duckdb_extension
+static-inputs: $(STATIC_INPUTS)
 duckdb-source: $(DUCKDB_MARKER)
 duckdb-library: $(DUCKDB_LIBRARY)
 
@@ -77,7 +88,7 @@ $(BUILD)/%.o: cpp/%.cpp $(BRIDGES) $(DUCKDB_MARKER) | $(RUST_LIBRARY)
 
 $(BUILD)/generated/%.o: $(RUST_LIBRARY)
 	mkdir -p $(@D)
-	$(COMPILE) $(INCLUDES) -c $(CARGO_TARGET_DIR)/cxxbridge/pailfs-extension/$*.cc -o $@
+	$(COMPILE) $(INCLUDES) -c $(CARGO_OUTPUT)/cxxbridge/pailfs-extension/$*.cc -o $@
 
 # An empty library whose long name the loader replaces with the host's path.
 $(BUILD)/placeholder.so:
@@ -92,18 +103,24 @@ $(OUTPUT)/pailfs.duckdb_extension: loader/loader.cpp $(BUILD)/library.so $(OUTPU
 	$(LINK) $(BUILD)/loader.o -o $@.partial
 	$(APPEND_FOOTER)
 
-$(CRATE_SOURCE)/libduckdb.a: | $(CRATE_SOURCE)/manifest.json
-	$(MAKE) --file duckdb.mk DUCKDB=$(@D)
+$(CRATE_LIBRARY): duckdb.mk | $(CRATE_SOURCE)/manifest.json
+	$(MAKE) --file duckdb.mk DUCKDB=$(CRATE_SOURCE) LIBRARY_DIRECTORY=$(@D)
 
-$(OUTPUT)/static/pailfs.duckdb_extension: $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LIBRARY) $(OUTPUT)/pailfs.inputs
+# ccache would not notice a change of the embedded file.
+$(BUILD)/release/%.o: release/%.cpp $(EMBEDDED_BINARY)
+	mkdir -p $(@D)
+	CCACHE_DISABLE=1 $(COMPILE) -Wall $(RELEASE_DEFINES) -c $< -o $@
+
+$(OUTPUT)/embedded/pailfs.duckdb_extension: $(RELEASE_OBJECTS)
+$(OUTPUT)/static/pailfs.duckdb_extension $(OUTPUT)/embedded/pailfs.duckdb_extension: $(STATIC_INPUTS)
 	mkdir -p $(@D)
 	$(LINK) -Wl,--no-undefined $(filter-out %.inputs,$^) -o $@.partial
 	$(APPEND_FOOTER)
 
-lint: $(addprefix tidy/,$(wildcard cpp/*/*.cpp loader/*.cpp))
-	clang-format --dry-run --Werror $(wildcard cpp/*.hpp cpp/*/*.?pp loader/*.cpp)
+lint: $(addprefix tidy/,$(wildcard cpp/*/*.cpp loader/*.cpp release/*.cpp))
+	clang-format --dry-run --Werror $(wildcard cpp/*.hpp cpp/*/*.?pp loader/*.cpp release/*.cpp)
 
 tidy/%: % | $(DUCKDB_MARKER) $(RUST_LIBRARY)
-	clang-tidy --quiet $< -- -std=c++17 -DNDEBUG -Wno-deprecated-declarations $(INCLUDES) $(LOADER_DEFINES)
+	clang-tidy --quiet $< -- -std=c++17 -DNDEBUG -Wno-deprecated-declarations $(INCLUDES) $(LOADER_DEFINES) $(RELEASE_DEFINES)
 
 -include $(OBJECTS:.o=.d)

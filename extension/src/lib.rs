@@ -4,6 +4,7 @@ mod bridge;
 mod changes;
 mod commits;
 mod content_keys;
+mod embedded_binary;
 mod equality;
 mod files;
 mod interrupts;

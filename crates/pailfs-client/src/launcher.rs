@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
 use crate::daemon_requests::open_volume;
+use crate::embedded_binary::MemoryExecutable;
 use crate::known_daemons::connect_or_elect;
 use crate::opening::{ElectedDaemon, FIRST_NAME_ARGUMENT, VolumeRequest, WRITER_GROUP_ARGUMENT};
 use crate::pinned_binary::Binary;
@@ -226,6 +227,10 @@ impl DaemonCommand {
         let (connection, mut child) =
             self.spawn_serve(binary, first_name_index).map_err(|error| {
                 let remedy = match error.kind() {
+                    io::ErrorKind::PermissionDenied if matches!(binary, Binary::Embedded(_)) => {
+                        "; if the system forbids executable memory files (vm.memfd_noexec), \
+                         install the wheel and set PAILFS_BINARY"
+                    }
                     io::ErrorKind::NotFound => "; put it on PATH, or set PAILFS_BINARY",
                     io::ErrorKind::WouldBlock => {
                         "; the limit on processes and threads is reached (ulimit -u, or pids.max)"
@@ -262,7 +267,12 @@ impl DaemonCommand {
     ) -> io::Result<(Connection, Child)> {
         let (stream, child_stream) = UnixStream::pair()?;
         let connection = Connection::from_stream(stream)?;
+        let memory_executable;
         let mut command = Command::new(match binary {
+            Binary::Embedded(content) => {
+                memory_executable = MemoryExecutable::create(content)?;
+                &memory_executable.path
+            }
             Binary::Replaced(pinned_path) => pinned_path,
             _ => &self.binary,
         });

@@ -6,6 +6,7 @@
 mod connection;
 mod connection_pool;
 mod daemon_requests;
+mod embedded_binary;
 mod error;
 mod if_active;
 mod known_daemons;
@@ -22,6 +23,7 @@ mod writer_group;
 
 pub use connection::InterruptCheck;
 pub use daemon_requests::{check_daemon, request_status};
+pub use embedded_binary::{get_default_binary, register_embedded_binary};
 pub use error::{Error, ErrorKind, Result};
 pub use if_active::IfActive;
 pub use launcher::{DaemonAddress, DaemonCommand, DaemonRole};

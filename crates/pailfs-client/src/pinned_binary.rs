@@ -15,9 +15,10 @@ use rustix::fs::{Access, access};
 use rustix::io::fcntl_dupfd_cloexec;
 
 use crate::DaemonCommand;
+use crate::embedded_binary::find_embedded_binary;
 
 /// A lower descriptor would be replaced by a child's standard stream.
-const MIN_DESCRIPTOR: RawFd = 3;
+pub(crate) const MIN_DESCRIPTOR: RawFd = 3;
 /// A forked child can inherit a lock that no thread will release.
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -29,6 +30,8 @@ static PINNED_BINARIES: Mutex<BTreeMap<PathBuf, (RawFd, FileId)>> = Mutex::new(B
 
 /// The binary of one start of a daemon.
 pub(crate) enum Binary {
+    /// The content of the binary inside a released extension.
+    Embedded(&'static [u8]),
     /// The path under `/proc` of a pinned file that has been replaced.
     Replaced(PathBuf),
     /// The file at this path, which is not pinned yet.
@@ -70,6 +73,9 @@ fn open_executable(path: &Path) -> Option<File> {
 
 impl Binary {
     pub(crate) fn find(command: &DaemonCommand) -> Self {
+        if let Some(content) = find_embedded_binary(&command.binary) {
+            return Self::Embedded(content);
+        }
         for path in list_candidates(command) {
             let pins = PINNED_BINARIES.try_lock_for(LOCK_TIMEOUT);
             if let Some(pin @ (_, id)) = pins.and_then(|pins| pins.get(&path).copied())

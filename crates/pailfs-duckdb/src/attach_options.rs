@@ -296,10 +296,12 @@ impl AttachOptions {
             // A later argument overrides this one.
             command.arguments.insert(0, format!("--memory-limit={}", budget.daemon_bytes).into());
         }
-        let beside_extension = Some(command.binary.clone()).filter(|binary| binary.is_file());
+        // Without an extension path, `binary` is a bare name, and not a file of the working directory.
+        let beside_extension = Some(command.binary.clone())
+            .filter(|binary| binary.components().count() > 1 && binary.is_file());
         command.binary = get_path(&command.environment, "PAILFS_BINARY")
             .or(beside_extension)
-            .unwrap_or("pailfs".into());
+            .unwrap_or_else(pailfs_client::get_default_binary);
         let default_directory = find_default_cache_directory(&command.environment);
         if let Some(mut directory) = cache_directory.or(default_directory) {
             // The daemon expands a leading `~`.

@@ -41,10 +41,12 @@
 namespace pailfs {
 namespace {
 
-// Returns the file that LOAD or INSTALL was given. The daemon's binary is beside it.
+// Returns the file that LOAD or INSTALL was given. The daemon's binary is beside it. Returns an empty string for a
+// repository's extension, because the signature does not cover the files beside it.
 string FindExtensionPath(DatabaseInstance &instance) {
 	auto info = ExtensionManager::Get(instance).GetExtensionInfo("pailfs");
-	return info && info->install_info ? info->install_info->full_path : string();
+	auto has_path = info && info->install_info && info->install_info->mode != ExtensionInstallMode::REPOSITORY;
+	return has_path ? info->install_info->full_path : string();
 }
 
 // Removes the options that are not DuckDB's own from `options`, and parses them with the path.
