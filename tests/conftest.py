@@ -134,7 +134,8 @@ def get_repeated_pass(item):
 
 def get_store_kind(item):
     if item.get_closest_marker("emulator_only"):
-        return "gcs" if os.environ.get("PAILFS_TEST_STORE") == "gcs" else "emulator"
+        kind = os.environ.get("PAILFS_TEST_STORE", "emulator")
+        return kind if kind in ("gcs", "express") else "emulator"
     if item.config.getoption("all_passes"):
         return "minio" if get_repeated_pass(item) == "minio" else "emulator"
     return os.environ.get("PAILFS_TEST_STORE", "emulator")

@@ -86,7 +86,8 @@ pub trait Backend: Send + Sync + 'static {
         MAX_KEYS_PER_DELETE
     }
 
-    /// Lists one page of the keys that start with `prefix`.
+    /// Lists one page of the keys that start with `prefix`. The pages are in no particular order. If
+    /// `prefix` is not empty and has no slash, the keys that have a slash can be omitted.
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage>;
 
     /// Fails if the URL is probably a mistake, so that no volume should be created under it.

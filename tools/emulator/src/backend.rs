@@ -12,12 +12,17 @@ use s3s::service::S3Service;
 use crate::options::Options;
 use crate::request::get_access_key;
 use crate::router::Router;
-use crate::store::{GcsService, Store, build_s3_service};
+use crate::store::{DirectoryBuckets, GcsService, Store, build_s3_service, find_directory_bucket};
 use crate::upstream::Upstream;
 
 /// Executes S3 requests.
 pub enum Backend {
-    Local { store: Arc<Store>, service: S3Service, gcs: Option<GcsService> },
+    Local {
+        store: Arc<Store>,
+        service: S3Service,
+        gcs: Option<GcsService>,
+        express: DirectoryBuckets,
+    },
     Upstream(Box<Upstream>),
     Router(Router),
 }
@@ -40,7 +45,8 @@ impl Backend {
         let gcs = options.gcs.then(|| {
             GcsService::new(store.clone(), &options.secret_key, options.gcs_mutation_rate)
         });
-        Ok(Self::Local { store, service, gcs })
+        let express = DirectoryBuckets::new(store.clone(), options);
+        Ok(Self::Local { store, service, gcs, express })
     }
 
     /// Returns the local store, or an error in proxy mode.
@@ -57,10 +63,13 @@ impl Backend {
         mut request: Request<Body>,
     ) -> anyhow::Result<Response<Body>> {
         match self {
-            Self::Local { store, service, gcs } => {
+            Self::Local { store, service, gcs, express } => {
                 let mut response = match gcs.as_ref().filter(|_| get_access_key(&request).is_none())
                 {
                     Some(gcs) => gcs.execute_request(request).await?,
+                    None if find_directory_bucket(&request).is_some() => {
+                        express.execute_request(store, request).await?
+                    }
                     None => {
                         service.call(request).await.map_err(|error| anyhow::anyhow!("{error:?}"))?
                     }

@@ -72,6 +72,15 @@ pub struct Options {
     )]
     pub gcs_mutation_rate: u32,
 
+    /// Lifetime of the sessions of a directory bucket, which is one whose name ends with `--x-s3`.
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        env = "PAILFS_EMULATOR_SESSION_SECONDS",
+        default_value_t = 300
+    )]
+    pub session_seconds: u32,
+
     /// How the store evaluates If-Match and If-None-Match on writes.
     #[arg(long, value_enum, default_value_t)]
     pub conditions: ConditionMode,

@@ -20,6 +20,7 @@ pub enum Operation {
     DeleteObject,
     DeleteObjects,
     ListObjects,
+    CreateSession,
     CreateMultipartUpload,
     UploadPart,
     CompleteMultipartUpload,
@@ -51,6 +52,7 @@ impl RequestSummary {
         let operation = match (request.method().as_str(), key.is_empty()) {
             ("GET", true) if query.contains_key("list-type") => Operation::ListObjects,
             ("POST", true) if is_batch || query.contains_key("delete") => Operation::DeleteObjects,
+            ("GET", true) if query.contains_key("session") => Operation::CreateSession,
             (_, true) => Operation::Other,
             ("POST", _) if query.contains_key("uploads") => Operation::CreateMultipartUpload,
             ("POST", _) if has_upload_id => Operation::CompleteMultipartUpload,

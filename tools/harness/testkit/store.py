@@ -28,7 +28,8 @@ from testkit.store_processes import (
 if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
 
-STORE_KINDS = ("emulator", "minio", "gcs")
+STORE_KINDS = ("emulator", "minio", "gcs", "express")
+DIRECTORY_BUCKET_SUFFIX = "--use1-az4--x-s3"
 
 
 @dataclass(frozen=True)
@@ -42,9 +43,10 @@ class Usage:
 class Store(StoreControl):
     """A context manager that runs a store on loopback, with one empty bucket.
 
-    `kind` is "emulator", "minio" or "gcs", which is the emulator as Google Cloud Storage, and
-    defaults to PAILFS_TEST_STORE. Data is kept in temporary subdirectories of `data_directories`,
-    which are deleted on exit. The object methods and `s3` bypass the faults and the counters.
+    `kind` is "emulator", "minio", "gcs" or "express", and defaults to PAILFS_TEST_STORE. The last
+    two are the emulator as Google Cloud Storage, and with a directory bucket of S3 Express One
+    Zone. Data is kept in temporary subdirectories of `data_directories`, which are deleted on exit.
+    The object methods and `s3` bypass the faults and the counters.
     """
 
     s3: S3Client
@@ -59,11 +61,11 @@ class Store(StoreControl):
         kind: str | None = None,
     ) -> None:
         super().__init__(endpoint="")
-        self.bucket = bucket
         self.kind = kind or os.environ.get("PAILFS_TEST_STORE", "emulator")
         if self.kind not in STORE_KINDS:
             raise ValueError(f"store kind must be one of {STORE_KINDS}, got {self.kind!r}")
         self.endpoint_variable = "GOOGLE_BASE_URL" if self.kind == "gcs" else "AWS_ENDPOINT_URL"
+        self.bucket = bucket + DIRECTORY_BUCKET_SUFFIX if self.kind == "express" else bucket
         self._arguments = [
             # A process that outlives its store must not reach a later one that reuses the port.
             f"--listen={generate_loopback_host()}:0",
@@ -72,6 +74,9 @@ class Store(StoreControl):
         ]
         if self.kind == "gcs":
             self._arguments.append("--gcs")
+        elif self.kind == "express":
+            # With a custom endpoint, boto3 requests a session even to create the bucket.
+            self._arguments.append(f"--bucket={self.bucket}")
         self._parent_directories = data_directories or [Path(tempfile.gettempdir())]
         # Endpoints by client name. The key None is the listener that bypasses the faults.
         self._client_endpoints: dict[str | None, str] = {}
@@ -95,7 +100,8 @@ class Store(StoreControl):
             stack.callback(self.s3.close)
             # The client retries while MinIO starts, and an earlier attempt can have been applied.
             with suppress(self.s3.exceptions.BucketAlreadyOwnedByYou):
-                self.s3.create_bucket(Bucket=self.bucket)
+                if self.kind != "express":
+                    self.s3.create_bucket(Bucket=self.bucket)
             self._exit_stack = stack.pop_all()
         return self
 
@@ -145,8 +151,12 @@ class Store(StoreControl):
 
     def list_objects(self, prefix: str = "") -> dict[str, int]:
         """Returns the size of every object under `prefix`, by key, in key order."""
-        pages = self.s3.get_paginator("list_objects_v2").paginate(Bucket=self.bucket, Prefix=prefix)
-        return {entry["Key"]: entry["Size"] for page in pages for entry in page.get("Contents", [])}
+        # A directory bucket lists only whole directories, and in no order.
+        sent_prefix = prefix[: prefix.rfind("/") + 1] if self.kind == "express" else prefix
+        paginator = self.s3.get_paginator("list_objects_v2")
+        pages = paginator.paginate(Bucket=self.bucket, Prefix=sent_prefix)
+        sizes = [(item["Key"], item["Size"]) for page in pages for item in page.get("Contents", [])]
+        return {key: size for key, size in sorted(sizes) if key.startswith(prefix)}
 
     def get_object(self, key: str) -> bytes:
         """Returns the body of the object `key`."""

@@ -22,6 +22,7 @@ mod tests;
 mod thinning;
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::mem::replace;
 use std::time::{Duration, SystemTime};
 
@@ -191,9 +192,11 @@ impl Volume {
 
     /// Returns the volume id of the newest readable restore point among `objects`.
     async fn find_history_volume_id(&self, objects: &[ObjectInfo]) -> Result<Option<VolumeId>> {
-        let entries = objects.iter().rev().cloned().filter_map(Entry::parse);
-        let points = Vec::from_iter(entries.filter(|entry| entry.kind == EntryKind::RestorePoint));
-        for Entry { key, .. } in points {
+        let entries = objects.iter().cloned().filter_map(Entry::parse);
+        let points = entries.filter(|entry| entry.kind == EntryKind::RestorePoint);
+        // A listing has no order.
+        let keys = BTreeSet::from_iter(points.map(|entry| entry.key));
+        for key in keys.into_iter().rev() {
             if let Some(object) = self.store.get(&key).await?
                 && let Ok(manifest) = Manifest::decode(&key, &object.body)
             {

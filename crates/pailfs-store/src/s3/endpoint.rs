@@ -14,6 +14,8 @@ pub(super) struct Addressing {
     pub uses_dual_stack: bool,
     /// Whether the bucket is part of the host name. By default it is so only on Amazon S3.
     pub is_virtual_hosted: Option<bool>,
+    /// Set for a directory bucket, which has a zonal endpoint and no path-style URL.
+    pub zone: Option<String>,
 }
 
 impl Addressing {
@@ -25,7 +27,11 @@ impl Addressing {
         let fips = if self.uses_fips { "-fips" } else { "" };
         let dual_stack = if self.uses_dual_stack { ".dualstack" } else { "" };
         let country = if region.as_ref().starts_with("cn-") { ".cn" } else { "" };
-        format!("https://s3{fips}{dual_stack}.{region}.amazonaws.com{country}")
+        let service = match &self.zone {
+            Some(zone) => format!("s3express{fips}-{zone}"),
+            None => format!("s3{fips}"),
+        };
+        format!("https://{service}{dual_stack}.{region}.amazonaws.com{country}")
     }
 
     /// Returns the URL that a slash and a key follow.
@@ -35,7 +41,9 @@ impl Addressing {
         let is_label = bucket.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '-'));
         let has_domain =
             self.endpoint.as_ref().is_none_or(|url| matches!(url.host(), Some(Host::Domain(_))));
-        if has_domain && self.is_virtual_hosted.unwrap_or(self.endpoint.is_none() && is_label) {
+        let is_virtual_hosted = self.zone.is_some()
+            || self.is_virtual_hosted.unwrap_or(self.endpoint.is_none() && is_label);
+        if has_domain && is_virtual_hosted {
             endpoint.replacen("://", &format!("://{bucket}."), 1)
         } else {
             format!("{endpoint}/{bucket}")
@@ -80,6 +88,17 @@ mod tests {
         (addressing.uses_fips, addressing.uses_dual_stack) = (true, true);
         let expected = "https://b.s3-fips.dualstack.us-east-2.amazonaws.com";
         assert_eq!(format_url(&addressing, "us-east-2", "b"), expected);
+    }
+
+    #[test]
+    fn a_directory_bucket_has_a_zonal_virtual_hosted_url() {
+        let (zone, is_virtual_hosted) = (Some("use1-az4".into()), Some(false));
+        let mut addressing = Addressing { zone, is_virtual_hosted, ..Addressing::default() };
+        let expected = "https://b.s3express-use1-az4.us-east-1.amazonaws.com";
+        assert_eq!(format_url(&addressing, "us-east-1", "b"), expected);
+        (addressing.uses_fips, addressing.uses_dual_stack) = (true, true);
+        let expected = "https://b.s3express-fips-use1-az4.dualstack.us-east-1.amazonaws.com";
+        assert_eq!(format_url(&addressing, "us-east-1", "b"), expected);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
 use serde::Deserialize;
 use url::form_urlencoded;
 
+use super::zone::find_zone;
 use crate::gcs::revision;
 use crate::remote::{classify_error, classify_status, parse_element};
 use crate::url::Scheme;
@@ -40,10 +41,17 @@ pub(crate) async fn list_page(
     prefix: &str,
     cursor: Option<&ListCursor>,
 ) -> Result<ListPage> {
+    // A directory bucket lists only whole directories. The volume's own is listed without its content.
+    let is_partial = url.scheme == Scheme::S3
+        && find_zone(&url.bucket).is_some()
+        && !(prefix.is_empty() || prefix.ends_with('/'));
+    let directory = &prefix[..prefix.rfind('/').map_or(0, |index| index + 1)];
+    let sent_prefix = if is_partial { directory } else { prefix };
     let query = form_urlencoded::Serializer::new(String::new())
         .extend_pairs(cursor.map(|cursor| ("continuation-token", &cursor.0)))
+        .extend_pairs((is_partial && directory.is_empty()).then_some(("delimiter", "/")))
         .append_pair("list-type", "2")
-        .append_pair("prefix", &format!("{}{prefix}", url.prefix))
+        .append_pair("prefix", &format!("{}{sent_prefix}", url.prefix))
         .finish();
     let mut request = HttpRequest::new(HttpRequestBody::empty());
     *request.uri_mut() = format!("{endpoint}/{}?{query}", url.bucket)
@@ -63,9 +71,13 @@ pub(crate) async fn list_page(
             code => classify_status(url, prefix, parts.status.as_u16(), code),
         });
     }
-    parse_page(url, &body).map_err(|cause| {
+    let mut page = parse_page(url, &body).map_err(|cause| {
         StoreError::Unreachable(format!("invalid listing of {url}/{prefix}: {cause}"))
-    })
+    })?;
+    if is_partial {
+        page.objects.retain(|object| object.key.starts_with(prefix));
+    }
+    Ok(page)
 }
 
 fn parse_page(url: &VolumeUrl, body: &str) -> std::result::Result<ListPage, &'static str> {

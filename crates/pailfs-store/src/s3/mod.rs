@@ -6,8 +6,10 @@ mod endpoint;
 mod identity;
 mod key_source;
 pub(crate) mod listing;
+mod session;
 mod settings;
 mod signing;
+mod zone;
 
 use std::sync::Arc;
 
@@ -37,10 +39,10 @@ pub(crate) async fn connect_bucket(
     url: &VolumeUrl,
     profile: Option<&str>,
 ) -> Result<StoreConnection> {
-    let settings = Settings::load(profile).await?;
+    let settings = Settings::load(profile).await?.with_bucket(&url.bucket);
     let endpoint = settings.format_endpoint();
     let transport = HttpClient::new(Transport::new(&endpoint, settings.ca_bundle.clone())?);
-    let signer = SigningService::new(transport, &settings, &url.bucket).await?;
+    let signer = SigningService::new(transport, &settings, url).await?;
     let identity = identity::resolve_identity(&settings, &signer.get_credentials()).await;
     let http = HttpClient::new(signer);
     let mut builder = AmazonS3Builder::new()

@@ -10,6 +10,7 @@ use aws_types::os_shim_internal::{Env, Fs};
 
 use super::credentials::describe_error;
 use super::endpoint::{Addressing, parse_region};
+use super::zone::{find_region, find_zone};
 use crate::remote::{CaBundle, parse_endpoint};
 use crate::{Result, StoreError};
 
@@ -50,6 +51,14 @@ impl Settings {
             is_profile_exclusive: profile.is_some(),
             profiles,
         })
+    }
+
+    /// Selects the zone of `bucket`, if it is a directory bucket, and on Amazon S3 its region.
+    pub fn with_bucket(mut self, bucket: &str) -> Self {
+        let zone = find_zone(bucket);
+        self.addressing.zone = zone.map(str::to_owned);
+        let region = zone.filter(|_| self.addressing.endpoint.is_none()).and_then(find_region);
+        Self { region: region.unwrap_or(self.region), ..self }
     }
 
     /// Returns the URL of the store in the configured region.
@@ -129,6 +138,7 @@ impl Source<'_> {
             uses_dual_stack: self
                 .get_flag("AWS_USE_DUALSTACK_ENDPOINT", "use_dualstack_endpoint")?,
             is_virtual_hosted,
+            zone: None,
         })
     }
 }

@@ -1,5 +1,5 @@
 //! The HTTP layer below `object_store`, which addresses each request to the bucket's region, and
-//! signs it with Signature Version 4.
+//! signs it with Signature Version 4. For a directory bucket it uses the keys of a [`Session`].
 //!
 //! `object_store`'s own signer always uses the machine's wall clock.
 
@@ -18,17 +18,18 @@ use aws_sigv4::sign::v4::SigningParams;
 use http::{HeaderMap, StatusCode, header};
 use http_body_util::BodyExt;
 use object_store::client::{
-    HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
 };
 use parking_lot::Mutex;
 
 use super::clock::SigningClock;
 use super::credentials::ProviderChain;
 use super::endpoint::{Addressing, parse_region};
+use super::session::{Session, SessionCache, parse_credentials};
 use super::settings::Settings;
 use crate::remote::credential_cache::CredentialCache;
-use crate::remote::parse_element;
-use crate::{Result, StoreError};
+use crate::remote::{classify_status, parse_element};
+use crate::{Result, StoreError, VolumeUrl};
 
 /// A request is sent again at most once for a wrong time, and once for a wrong region.
 const MAX_CORRECTIONS: usize = 2;
@@ -37,28 +38,32 @@ type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(super) struct SigningService {
     transport: HttpClient,
-    bucket: String,
+    /// The URL of the whole bucket.
+    bucket_url: VolumeUrl,
     addressing: Addressing,
     /// The path-style URL of the bucket in the configured region, with which each request starts.
     request_prefix: String,
     /// The bucket's region, as far as it is known.
     region: Mutex<Region>,
     signs_body: bool,
+    /// `None` unless the bucket is a directory bucket.
+    sessions: Option<SessionCache>,
     clock: Arc<SigningClock>,
     credentials: CredentialCache<Credentials>,
 }
 
 impl SigningService {
-    pub async fn new(transport: HttpClient, settings: &Settings, bucket: &str) -> Result<Self> {
+    pub async fn new(transport: HttpClient, settings: &Settings, url: &VolumeUrl) -> Result<Self> {
         let clock = Arc::new(SigningClock::default());
         let providers = ProviderChain { settings: settings.clone(), clock: clock.clone() };
         Ok(Self {
             transport,
-            bucket: bucket.to_owned(),
+            bucket_url: VolumeUrl { prefix: String::new(), ..url.clone() },
             addressing: settings.addressing.clone(),
-            request_prefix: format!("{}/{bucket}", settings.format_endpoint()),
+            request_prefix: format!("{}/{}", settings.format_endpoint(), url.bucket),
             region: Mutex::new(settings.region.clone()),
             signs_body: !settings.sends_checksum,
+            sessions: settings.addressing.zone.as_ref().map(|_| SessionCache::default()),
             credentials: CredentialCache::load(providers).await?,
             clock,
         })
@@ -72,12 +77,16 @@ impl SigningService {
         &self,
         request: &mut HttpRequest,
         region: &Region,
+        session: Option<&Session>,
     ) -> std::result::Result<(), BoxError> {
-        let bucket_url = self.addressing.format_bucket_url(region, &self.bucket);
+        let bucket_url = self.addressing.format_bucket_url(region, &self.bucket_url.bucket);
         let uri = request.uri().to_string().replacen(&self.request_prefix, &bucket_url, 1);
         *request.uri_mut() = uri.parse()?;
-        if self.signs_body {
-            // `object_store` adds it to every bulk delete, beside the required Content-MD5.
+        // `object_store` adds both checksums to every bulk delete. Directory buckets do not support
+        // MD5 everywhere, and the other stores require it.
+        if self.sessions.is_some() {
+            request.headers_mut().remove("content-md5");
+        } else if self.signs_body {
             request.headers_mut().remove("x-amz-checksum-sha256");
         }
         // SHA-256 would be the largest CPU cost of an upload. Either it or the signed checksum
@@ -90,7 +99,9 @@ impl SigningService {
         settings.percent_encoding_mode = PercentEncodingMode::Single;
         settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
         settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
-        let credentials = self.credentials.get_credentials();
+        settings.session_token_name_override = session.map(|_| "x-amz-s3session-token");
+        let credentials =
+            session.map_or_else(|| self.get_credentials(), |session| session.credentials.clone());
         // The signer panics on a value that is invalid in a header.
         for value in [credentials.access_key_id(), credentials.session_token().unwrap_or("")] {
             if !value.bytes().all(|byte| byte.is_ascii_graphic()) {
@@ -103,7 +114,7 @@ impl SigningService {
         let parameters = SigningParams::builder()
             .identity(&identity)
             .region(region.as_ref())
-            .name("s3")
+            .name(if self.sessions.is_some() { "s3express" } else { "s3" })
             .time(self.clock.get_time())
             .settings(settings)
             .build()?;
@@ -123,9 +134,10 @@ impl SigningService {
     async fn send_signed(
         &self,
         mut request: HttpRequest,
+        session: Option<&Session>,
     ) -> std::result::Result<(HttpResponse, Option<Correction>), HttpError> {
         let region = self.region.lock().clone();
-        self.sign_request(&mut request, &region)
+        self.sign_request(&mut request, &region, session)
             .await
             .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
         let reply = self.transport.execute(request).await?;
@@ -135,6 +147,10 @@ impl SigningService {
         let (parts, body) = reply.into_parts();
         let body = body.bytes().await?;
         let (text, mut correction) = (String::from_utf8_lossy(&body), None);
+        let report_rejection = |is_expired| match session {
+            Some(session) => session.report_rejection(is_expired),
+            None => self.credentials.report_rejection(),
+        };
         match parse_element(&text, "Code") {
             "RequestTimeTooSkewed" => correction = parse_date(&parts.headers).map(Correction::Time),
             "PermanentRedirect"
@@ -151,15 +167,61 @@ impl SigningService {
                 }
                 correction = bucket_region.filter(|new| *new != region).map(Correction::Region);
             }
-            "ExpiredToken" | "InvalidToken" | "TokenRefreshRequired" => {
-                self.credentials.report_rejection();
-            }
+            "ExpiredToken" | "InvalidToken" | "TokenRefreshRequired" => report_rejection(true),
             _ if matches!(parts.status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
-                self.credentials.report_rejection();
+                report_rejection(false);
             }
             _ => {}
         }
         Ok((HttpResponse::from_parts(parts, body.into()), correction))
+    }
+
+    /// Resends a request that was refused for its time or its region. The store did not apply it,
+    /// so the call is still one attempt.
+    async fn send_with_corrections(
+        &self,
+        request: HttpRequest,
+        session: Option<&Session>,
+    ) -> std::result::Result<HttpResponse, HttpError> {
+        for _ in 0..MAX_CORRECTIONS {
+            match self.send_signed(request.clone(), session).await? {
+                (reply, None) => return Ok(reply),
+                (_, Some(Correction::Time(store_time))) => {
+                    tracing::info!(
+                        "the store's clock differs from this machine's; using the store's"
+                    );
+                    self.clock.set_time(store_time);
+                }
+                (_, Some(Correction::Region(region))) => {
+                    tracing::info!(%region, "the bucket is in another region; using that one");
+                    *self.region.lock() = region;
+                }
+            }
+        }
+        Ok(self.send_signed(request, session).await?.0)
+    }
+
+    /// Names no mode, so the session is read-only only if the credentials allow no other.
+    async fn create_session(&self) -> std::result::Result<Credentials, HttpError> {
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.uri_mut() = format!("{}/?session", self.request_prefix)
+            .parse()
+            .map_err(|error| HttpError::new(HttpErrorKind::InvalidRequest, error))?;
+        let (parts, body) = self.send_with_corrections(request, None).await?.into_parts();
+        let body = String::from_utf8_lossy(&body.bytes().await?).into_owned();
+        if let Some(credentials) = parse_credentials(&body).filter(|_| parts.status.is_success()) {
+            return Ok(credentials);
+        }
+        let (status, code) = (parts.status.as_u16(), parse_element(&body, "Code"));
+        let error = match classify_status(&self.bucket_url, "?session", status, code) {
+            // Such an error would be taken for the answer about the request's object.
+            error if error.is_definite() => StoreError::Rejected(format!(
+                "the store does not support CreateSession for {} (HTTP {status} {code})",
+                self.bucket_url
+            )),
+            error => error,
+        };
+        Err(HttpError::new(HttpErrorKind::Request, error))
     }
 }
 
@@ -186,25 +248,18 @@ fn find_region(headers: &HeaderMap, body: &str) -> Option<Region> {
 
 #[async_trait]
 impl HttpService for SigningService {
-    /// Resends a request that was refused for its time or its region. The store did not apply it,
-    /// so the call is still one attempt.
+    /// Resends a request once if the store has refused it because its session had ended.
     async fn call(&self, request: HttpRequest) -> std::result::Result<HttpResponse, HttpError> {
-        for _ in 0..MAX_CORRECTIONS {
-            match self.send_signed(request.clone()).await? {
-                (reply, None) => return Ok(reply),
-                (_, Some(Correction::Time(store_time))) => {
-                    tracing::info!(
-                        "the store's clock differs from this machine's; using the store's"
-                    );
-                    self.clock.set_time(store_time);
-                }
-                (_, Some(Correction::Region(region))) => {
-                    tracing::info!(%region, "the bucket is in another region; using that one");
-                    *self.region.lock() = region;
-                }
-            }
+        let Some(sessions) = &self.sessions else {
+            return self.send_with_corrections(request, None).await;
+        };
+        let session = sessions.get_session(Box::pin(self.create_session())).await?;
+        let reply = self.send_with_corrections(request.clone(), Some(&session)).await?;
+        if !(session.is_revoked() && matches!(reply.status().as_u16(), 400 | 401 | 403)) {
+            return Ok(reply);
         }
-        Ok(self.send_signed(request).await?.0)
+        let session = sessions.get_session(Box::pin(self.create_session())).await?;
+        self.send_with_corrections(request, Some(&session)).await
     }
 }
 

@@ -9,6 +9,7 @@ use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
+use super::directory_bucket::{self, is_directory_bucket};
 use super::disk::ObjectMetadata;
 use super::multipart::Uploads;
 use super::transfer::{receive_body, run_blocking, stream_file};
@@ -23,6 +24,11 @@ pub fn build_s3_service(store: Arc<Store>, access_key: &str, secret_key: &str) -
     let (access_key, secret_key) = (access_key.to_owned(), secret_key.into());
     builder.set_auth(StaticCredentials { access_key, secret_key });
     builder.build()
+}
+
+/// Like [`build_s3_service`], for requests whose signature has been checked and removed.
+pub(super) fn build_anonymous_service(store: Arc<Store>) -> S3Service {
+    S3ServiceBuilder::new(Api { store, uploads: Uploads::default() }).build()
 }
 
 struct StaticCredentials {
@@ -67,7 +73,8 @@ impl S3 for Api {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let input = request.input;
         let body = receive_body(&self.store, &input.bucket, &input.key, input.body).await?;
-        let etag = hex::encode(body.md5);
+        let digest = if is_directory_bucket(&input.bucket) { rand::random() } else { body.md5 };
+        let etag = hex::encode(digest);
         let metadata = ObjectMetadata {
             bucket: input.bucket,
             key: input.key,
@@ -137,7 +144,11 @@ impl S3 for Api {
         &self,
         request: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
-        listing::list_objects(&self.store, request.input).map(S3Response::new)
+        let list_objects = match is_directory_bucket(&request.input.bucket) {
+            true => directory_bucket::list_objects,
+            false => listing::list_objects,
+        };
+        list_objects(&self.store, request.input).map(S3Response::new)
     }
 
     async fn delete_object(

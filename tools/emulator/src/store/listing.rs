@@ -3,14 +3,29 @@
 use std::ops::Bound;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use s3s::dto::{CommonPrefix, ETag, ListObjectsV2Input, ListObjectsV2Output, Object};
+use s3s::dto::{CommonPrefix, ETag, EncodingType, ListObjectsV2Input, ListObjectsV2Output, Object};
 use s3s::{S3Result, s3_error};
 
 use super::Store;
+use super::disk::ObjectMetadata;
 
-const MAX_PAGE_SIZE: i32 = 1000;
+pub(super) const MAX_PAGE_SIZE: i32 = 1000;
 const URL_ENCODED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+
+pub(super) fn encode_key(key: &str, encoding: Option<&EncodingType>) -> String {
+    encoding.map_or_else(|| key.to_owned(), |_| utf8_percent_encode(key, URL_ENCODED).to_string())
+}
+
+pub(super) fn describe_object(encoded_key: String, object: &ObjectMetadata) -> Object {
+    Object {
+        key: Some(encoded_key),
+        size: Some(object.size as i64),
+        e_tag: Some(ETag::Strong(object.etag.clone())),
+        last_modified: Some(object.last_modified.into()),
+        ..Default::default()
+    }
+}
 
 /// Returns one page. The continuation token is the hex encoding of the last key consumed.
 pub fn list_objects(store: &Store, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
@@ -21,10 +36,7 @@ pub fn list_objects(store: &Store, input: ListObjectsV2Input) -> S3Result<ListOb
         Some(token) => decode_token(token)?,
         None => input.start_after.clone().unwrap_or_default(),
     };
-    let encode_text = |text: &str| match input.encoding_type {
-        Some(_) => utf8_percent_encode(text, URL_ENCODED).to_string(),
-        None => text.to_owned(),
-    };
+    let encode_text = |text: &str| encode_key(text, input.encoding_type.as_ref());
 
     let index = store.get_index(&input.bucket)?;
     let index = index.read();
@@ -50,13 +62,7 @@ pub fn list_objects(store: &Store, input: ListObjectsV2Input) -> S3Result<ListOb
                 group.take_while(|key| key.starts_with(common_prefix)).last().unwrap_or(key),
             );
         } else {
-            contents.push(Object {
-                key: Some(encode_text(key)),
-                size: Some(object.size as i64),
-                e_tag: Some(ETag::Strong(object.etag.clone())),
-                last_modified: Some(object.last_modified.into()),
-                ..Default::default()
-            });
+            contents.push(describe_object(encode_text(key), object));
             last_key.clone_from(key);
         }
     };

@@ -4,6 +4,7 @@
 //! write condition is evaluated under that same lock. Receiving and hashing a body hold no lock.
 
 mod api;
+mod directory_bucket;
 mod disk;
 mod gcs;
 mod listing;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 pub use self::api::build_s3_service;
+pub use self::directory_bucket::{DirectoryBuckets, find_directory_bucket};
 pub use self::disk::hash_key;
 use self::disk::{Disk, ObjectMetadata};
 pub use self::gcs::GcsService;
