@@ -250,6 +250,8 @@ pub enum Request {
     },
     /// Shows why the writer cannot checkpoint in the daemon's log and status. `None` ends that.
     ReportCheckpointBlocker(Option<String>),
+    /// Returns how long a sync would wait for a store that limits the writes of a key, as a `Duration`.
+    GetSyncDelay,
 }
 
 /// All blocks of one column, or of an index's nodes of one type, which lookups read.

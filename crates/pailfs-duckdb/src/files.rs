@@ -1,6 +1,7 @@
 //! The files of one attached database, as DuckDB's file system sees them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pailfs_client::protocol::BlockGroup;
 use pailfs_client::{Error, ErrorKind, Result};
@@ -49,6 +50,11 @@ pub trait DatabaseFiles: Send + Sync {
 
     /// Called once a writer's applied commits are all saved, and before it applies another.
     fn record_saved_commits(&self) {}
+
+    /// Returns how long a sync would wait for a store that limits the writes of a key.
+    fn get_sync_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Returns whether the file existed.
     fn remove_file(&self, _suffix: &str) -> Result<bool> {

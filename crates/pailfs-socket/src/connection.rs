@@ -275,6 +275,7 @@ async fn run_request(
         Request::RenameFile { name, new_name } => {
             writer::rename_file(server, &name, &new_name).into()
         }
+        Request::GetSyncDelay => writer::get_sync_delay(server).into(),
         Request::GetVersion => writer::get_version(server).into(),
         Request::WaitForFailure => writer::wait_for_failure(server).await.into(),
         Request::CloseWriter => writer::close_writer(server).await.into(),

@@ -171,6 +171,10 @@ pub(crate) fn rename_file(server: &Server, name: &str, new_name: &str) -> Result
     server.get_directory()?.rename_file(name, new_name).map_err(convert_error)
 }
 
+pub(crate) fn get_sync_delay(server: &Server) -> Result<Duration> {
+    Ok(server.get_directory()?.get_writer().get_commit_delay())
+}
+
 pub(crate) fn get_version(server: &Server) -> Result<u64> {
     Ok(server.get_directory()?.get_writer().get_snapshot().get_manifest().sync_version.0)
 }

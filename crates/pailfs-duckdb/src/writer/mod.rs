@@ -20,6 +20,7 @@ mod wal_allowlist;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use pailfs_client::protocol::{FileInfo, Request, ScannedFile};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
@@ -208,6 +209,10 @@ impl DatabaseFiles for Writer {
 
     fn record_saved_commits(&self) {
         self.commit_tracker.record_sync(|| self.session.call_daemon(&Request::GetVersion).ok());
+    }
+
+    fn get_sync_delay(&self) -> Duration {
+        self.session.call_daemon(&Request::GetSyncDelay).unwrap_or_default()
     }
 
     fn remove_file(&self, suffix: &str) -> Result<bool> {

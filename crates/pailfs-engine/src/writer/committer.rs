@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use pailfs_store::{Condition, ETag, Priority, PutOutcome};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{LogObject, ObjectPin, WriterState};
+use super::{LogObject, ObjectPin, Writer, WriterState};
 use crate::format::{Envelope, FeatureRole, Manifest, ObjectId};
 use crate::keys::MANIFEST_KEY;
 use crate::{Error, Result, Snapshot, Version};
@@ -133,6 +133,14 @@ impl WriterState {
                 manifest.epoch, manifest.writer_id, self.allocator.writer_id, self.allocator.epoch
             )))
         }
+    }
+}
+
+impl Writer {
+    /// Returns how long a commit would wait for the store to admit the next manifest.
+    pub fn get_commit_delay(&self) -> Duration {
+        let ready_at = self.state.volume.store.find_next_write_time(MANIFEST_KEY);
+        ready_at.map_or(Duration::ZERO, |ready_at| ready_at - Instant::now())
     }
 }
 

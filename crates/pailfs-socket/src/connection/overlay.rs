@@ -111,6 +111,7 @@ impl OverlayServer {
                 Ok(WriterHistory { current, previous_ids: Vec::new() }).into()
             }
             Request::ConfirmEpoch { .. } => Ok(CONFIRMATION_VALIDITY).into(),
+            Request::GetSyncDelay => Ok(Duration::ZERO).into(),
             Request::GetVersion => Ok(0_u64).into(),
             Request::ListFiles => {
                 let files = self.overlay.list_files().into_iter().zip(0..);

@@ -14,6 +14,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use pailfs_client::{Error, Result};
 use parking_lot::Mutex;
@@ -147,6 +148,10 @@ impl DatabaseFiles for DeferredSyncs {
             Box::new(DeferringFile { files: self, file: file.into(), is_database, has_new_header })
                 as _
         }))
+    }
+
+    fn get_sync_delay(&self) -> Duration {
+        self.files.get_sync_delay()
     }
 
     fn prefetch_scan(&self, scan_id: u64, offsets: &[u64]) -> Result<()> {

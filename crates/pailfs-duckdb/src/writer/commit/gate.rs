@@ -13,11 +13,15 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::machine::{Access, Duty, GroupKind, Machine, Membership, Pause, SyncStep};
 use super::{DeferredSyncs, Outcome};
+use crate::files::DatabaseFiles;
 
 /// An interrupt does not notify a condition variable, so each wait looks for one this often.
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The sync thread ends after this time without a group.
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only a sync of this duration can have waited for the store's limit on a key. Faster stores are
+/// spared the request for the next delay.
+const MIN_PACED_SYNC_DURATION: Duration = Duration::from_millis(300);
 
 /// The commit path of one writer. Each wait fails once the writer has failed.
 pub struct CommitGate {
@@ -127,8 +131,18 @@ impl CommitGate {
         match step {
             SyncStep::Wait | SyncStep::WaitUntil(_) => return,
             SyncStep::Sync => {
-                let outcome = MutexGuard::unlocked(state, || self.files.save_changes());
+                let (started_at, is_paced) = (Instant::now(), state.machine.is_paced());
+                let (outcome, delay) = MutexGuard::unlocked(state, || {
+                    let outcome = self.files.save_changes();
+                    let may_be_paced = is_paced || started_at.elapsed() >= MIN_PACED_SYNC_DURATION;
+                    let needs_delay = may_be_paced && outcome == Outcome::Saved;
+                    (
+                        outcome,
+                        if needs_delay { self.files.get_sync_delay() } else { Duration::ZERO },
+                    )
+                });
                 state.machine.record_outcome(outcome, Instant::now());
+                state.machine.record_sync_delay(delay, Instant::now());
             }
             SyncStep::SyncCheckpoint => self.save_checkpoint(state),
         }

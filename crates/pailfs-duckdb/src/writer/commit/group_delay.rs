@@ -3,6 +3,8 @@
 //! The clients of a group return together, and most commit again at once. If the next sync started
 //! with the first of them, the others would wait for two. So a group waits for as many commits as
 //! the last one had, while they keep arriving. The commit of a single client completes its group.
+//!
+//! On a store that admits one sync a second, a group also stays open until that sync can start.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,6 +17,8 @@ const ACTIVE_GAP_FRACTION: f64 = 0.25;
 const IDLE_GAP_FRACTION: f64 = 0.05;
 /// The age of a group at which it closes although commits keep arriving.
 const MAX_AGE_FRACTION: f64 = 3.0;
+/// The time for a sync to reach the daemon's committer, and so to share a manifest with maintenance.
+const SYNC_LEAD_TIME: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(super) struct GroupDelay {
@@ -29,6 +33,8 @@ pub(super) struct GroupDelay {
     saved_at: Option<Instant>,
     opened_at: Option<Instant>,
     progress_at: Option<Instant>,
+    /// An earlier sync would only wait for the store.
+    paced_until: Option<Instant>,
 }
 
 impl GroupDelay {
@@ -61,7 +67,9 @@ impl GroupDelay {
 
     /// Whether a commit of the only running transaction can expect further members.
     pub fn expects_others(&self, now: Instant) -> bool {
-        self.transactions.len() > 1 || (self.expected_count > 1 && !self.has_expired(now))
+        self.transactions.len() > 1
+            || self.paced_until.is_some_and(|time| now < time)
+            || (self.expected_count > 1 && !self.has_expired(now))
     }
 
     fn has_expired(&self, now: Instant) -> bool {
@@ -84,8 +92,24 @@ impl GroupDelay {
         self.progress_at = Some(now);
     }
 
+    pub fn record_sync_delay(&mut self, delay: Duration, now: Instant) {
+        self.paced_until = (!delay.is_zero()).then(|| now + delay.saturating_sub(SYNC_LEAD_TIME));
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.paced_until.is_some()
+    }
+
     /// Returns when the open group closes, unless something happens earlier.
     pub fn get_deadline(
+        &self,
+        has_queued_commits: bool,
+        has_live_members: bool,
+    ) -> Option<Instant> {
+        self.get_arrival_deadline(has_queued_commits, has_live_members).max(self.paced_until)
+    }
+
+    fn get_arrival_deadline(
         &self,
         has_queued_commits: bool,
         has_live_members: bool,
@@ -157,6 +181,19 @@ mod tests {
         assert_eq!(delay.get_deadline(false, false), Some(now + SYNC / 4));
         assert_eq!(delay.get_deadline(true, false), Some(now + SYNC * 3));
         delay.record_member(3, now);
+        assert_eq!(delay.get_deadline(false, false), Some(now));
+    }
+
+    #[test]
+    fn group_stays_open_until_the_store_admits_its_sync() {
+        let now = Instant::now();
+        let mut delay = create_delay(1, now);
+        delay.record_sync_delay(SYNC * 9, now);
+        delay.record_start(1, true);
+        assert!(delay.expects_others(now) && !delay.expects_others(now + SYNC * 9));
+        delay.record_member(1, now);
+        assert_eq!(delay.get_deadline(false, false), Some(now + SYNC * 9 - SYNC_LEAD_TIME));
+        delay.record_sync_delay(Duration::ZERO, now);
         assert_eq!(delay.get_deadline(false, false), Some(now));
     }
 

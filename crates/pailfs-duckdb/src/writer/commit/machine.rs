@@ -14,7 +14,7 @@
 //! - No transaction starts while a group is in memory without a snapshot that precedes it.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Outcome;
 use super::group_delay::GroupDelay;
@@ -424,6 +424,16 @@ impl Machine {
     pub fn finish_checkpoint_sync(&mut self) {
         self.is_syncing_checkpoint = false;
         self.finished_sync_count += 1;
+    }
+
+    /// Keeps the next group open for most of `delay`, in which the store would admit no sync.
+    pub fn record_sync_delay(&mut self, delay: Duration, now: Instant) {
+        self.delay.record_sync_delay(delay, now);
+    }
+
+    /// Whether the last recorded delay was not zero.
+    pub fn is_paced(&self) -> bool {
+        self.delay.is_paced()
     }
 
     /// Unless `outcome` is `Saved`, the writer must have failed.
