@@ -19,6 +19,16 @@ pub(super) struct Addressing {
 }
 
 impl Addressing {
+    /// Selects the endpoint of a directory bucket. It replaces the global or a regional endpoint of
+    /// Amazon S3, which a DuckDB secret names by default, and which serves no such bucket.
+    pub fn select_zone(&mut self, zone: &str) {
+        self.zone = Some(zone.into());
+        self.endpoint.take_if(|url| {
+            let labels = Vec::from_iter(url.host_str().unwrap_or_default().split('.'));
+            matches!(labels[..], ["s3", "amazonaws", "com"] | ["s3", _, "amazonaws", "com"])
+        });
+    }
+
     /// Returns the URL of the store, without a trailing slash.
     pub fn format_endpoint(&self, region: &Region) -> String {
         if let Some(endpoint) = &self.endpoint {
@@ -99,6 +109,21 @@ mod tests {
         (addressing.uses_fips, addressing.uses_dual_stack) = (true, true);
         let expected = "https://b.s3express-fips-use1-az4.dualstack.us-east-1.amazonaws.com";
         assert_eq!(format_url(&addressing, "us-east-1", "b"), expected);
+    }
+
+    #[test]
+    fn a_zone_replaces_only_a_general_endpoint_of_amazon() {
+        let zonal_url = "https://b.s3express-use1-az4.us-east-1.amazonaws.com";
+        for (endpoint, expected) in [
+            ("https://s3.amazonaws.com", zonal_url),
+            ("https://s3.us-east-1.amazonaws.com", zonal_url),
+            ("https://s3.store.test", "https://b.s3.store.test"),
+        ] {
+            let endpoint = Some(endpoint.parse().unwrap());
+            let mut addressing = Addressing { endpoint, ..Addressing::default() };
+            addressing.select_zone("use1-az4");
+            assert_eq!(format_url(&addressing, "us-east-1", "b"), expected);
+        }
     }
 
     #[test]

@@ -56,7 +56,7 @@ impl Settings {
     /// Selects the zone of `bucket`, if it is a directory bucket, and on Amazon S3 its region.
     pub fn with_bucket(mut self, bucket: &str) -> Self {
         let zone = find_zone(bucket);
-        self.addressing.zone = zone.map(str::to_owned);
+        zone.inspect(|zone| self.addressing.select_zone(zone));
         let region = zone.filter(|_| self.addressing.endpoint.is_none()).and_then(find_region);
         Self { region: region.unwrap_or(self.region), ..self }
     }
