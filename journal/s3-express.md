@@ -31,6 +31,8 @@ Of 195 tests, 187 passed, 4 failed, and 4 had not ended when I interrupted the r
 - `test_commands_that_fail_or_wait_change_nothing` starts an outage at a command's second request. Here the first is CreateSession, which does not count as
   the store's first answer, so the command failed fast.
 
+At the interrupt, `test_crashes.py` was running. A second run of that file passed 15 of its 16 tests, and the last had not ended at my limit of 400 s.
+
 ## Commits at its latency
 
 Single-row inserts through `ATTACH`, on a directory bucket of the emulator at 14-26 ms, the published latency of a conditional write. Each cell is the range of
