@@ -2,7 +2,7 @@
 #
 #   make           the headers-only build, beside the pailfs binary: $(CARGO_TARGET_DIR)/release
 #   make static    the build with its own copy of DuckDB, in $(CARGO_TARGET_DIR)/release/static
-#   make release   the static build with the binary EMBEDDED_BINARY inside, for scripts/release
+#   make release   both builds and the binary EMBEDDED_BINARY in one file, for scripts/release
 #   make lint      clang-format and clang-tidy, which must be on PATH
 #
 # DUCKDB_SOURCE=DIRECTORY compiles against that checkout of DuckDB, instead of the source in the crate
@@ -44,8 +44,12 @@ BRIDGES := $(wildcard src/bridge.rs src/*/bridge.rs src/*/*/bridge.rs)
 ifneq ($(findstring -fsanitize,$(CXXFLAGS)),)
 OBJECTS += $(BRIDGES:%=$(BUILD)/generated/%.o)
 endif
-STATIC_INPUTS := $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LIBRARY) $(OUTPUT)/pailfs.inputs
-RELEASE_OBJECTS := $(patsubst release/%.cpp,$(BUILD)/release/%.o,$(wildcard release/*.cpp))
+LIBRARY_INPUTS := $(OBJECTS) $(RUST_LIBRARY)
+ifdef EMBEDDED_BINARY
+LIBRARY_INPUTS += $(BUILD)/release/condition_wait.o
+LINK += -Wl,--require-defined=pailfs_register_embedded_binary
+endif
+STATIC_INPUTS := $(LIBRARY_INPUTS) $(DUCKDB_LIBRARY) $(OUTPUT)/pailfs.inputs
 
 # Appends the metadata that DuckDB checks before it loads a file: eight fields, and no signature.
 APPEND_FOOTER = python3 -c 'import sys; sys.stdout.buffer.write(b"".join( \
@@ -95,23 +99,24 @@ $(BUILD)/placeholder.so:
 	mkdir -p $(@D)
 	$(CXX) -shared -xc++ /dev/null -Wl,-soname,$(PLACEHOLDER_PREFIX)$$(printf '%04000d' 0) -o $@
 
-$(BUILD)/library.so: $(OBJECTS) $(RUST_LIBRARY) $(BUILD)/placeholder.so
-	$(LINK) $(OBJECTS) $(RUST_LIBRARY) -Wl,--no-as-needed $(BUILD)/placeholder.so -o $@
+$(BUILD)/library.so: $(LIBRARY_INPUTS) $(BUILD)/placeholder.so
+	$(LINK) $(LIBRARY_INPUTS) -Wl,--no-as-needed $(BUILD)/placeholder.so -o $@
 
-$(OUTPUT)/pailfs.duckdb_extension: loader/loader.cpp $(BUILD)/library.so $(OUTPUT)/pailfs.inputs
-	$(COMPILE) -Wall $(LOADER_DEFINES) -c $< -o $(BUILD)/loader.o
-	$(LINK) $(BUILD)/loader.o -o $@.partial
+$(BUILD)/loader.o: loader/loader.cpp $(BUILD)/library.so
+	$(COMPILE) -Wall $(LOADER_DEFINES) -c $< -o $@
+
+$(OUTPUT)/pailfs.duckdb_extension: $(BUILD)/loader.o $(OUTPUT)/pailfs.inputs
+	$(LINK) $< -o $@.partial
 	$(APPEND_FOOTER)
 
 $(CRATE_LIBRARY): duckdb.mk | $(CRATE_SOURCE)/manifest.json
 	$(MAKE) --file duckdb.mk DUCKDB=$(CRATE_SOURCE) LIBRARY_DIRECTORY=$(@D)
 
-# ccache would not notice a change of the embedded file.
 $(BUILD)/release/%.o: release/%.cpp $(EMBEDDED_BINARY)
 	mkdir -p $(@D)
-	CCACHE_DISABLE=1 $(COMPILE) -Wall $(RELEASE_DEFINES) -c $< -o $@
+	$(COMPILE) -Wall $(RELEASE_DEFINES) -c $< -o $@
 
-$(OUTPUT)/embedded/pailfs.duckdb_extension: $(RELEASE_OBJECTS)
+$(OUTPUT)/embedded/pailfs.duckdb_extension: $(BUILD)/loader.o $(BUILD)/release/embedded_binary.o
 $(OUTPUT)/static/pailfs.duckdb_extension $(OUTPUT)/embedded/pailfs.duckdb_extension: $(STATIC_INPUTS)
 	mkdir -p $(@D)
 	$(LINK) -Wl,--no-undefined $(filter-out %.inputs,$^) -o $@.partial

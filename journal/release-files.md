@@ -1,8 +1,17 @@
 # The released files
 
 The wheel from `pip wheel .` has the headers-only extension, which fails in the DuckDB CLI with `undefined symbol`. Every client had to allow
-unsigned extensions, and there was no aarch64 build. `scripts/release` makes one static extension for each architecture, and puts it into a wheel
-and into a signed repository. An install from source keeps [the headers-only build](extension-builds.md), because it needs no DuckDB library.
+unsigned extensions, and there was no aarch64 build. `scripts/release` makes one extension for each architecture, and puts it into a wheel and into a signed
+repository. An install from source keeps [the headers-only build](extension-builds.md), because it needs no DuckDB library.
+
+## One file with both builds
+
+The first release had only the static build, on the assumption that it serves Python equally well. It does not: [plan templates](plan-templates.md) need the extension and
+the host to share one copy of DuckDB. Of 691 tests of `tests/extension` that ran on it, the six that failed were those that wait for a template. Twenty requests of one query had 0 template
+hits, and 15 with the headers-only build. So the wheel would have been slower than an install from source, with code that the merge gate never runs.
+
+The released file is now the static build with the loader linked in. The loader tries its embedded headers-only library, and uses the static code if that does not load,
+as in the CLI. That adds 3 MB. `PAILFS_USE_STATIC_BUILD=1` forces the static code, so that `scripts/check-release` can run the tests on both.
 
 ## The daemon of an extension from a repository
 

@@ -3,11 +3,15 @@
 // That library needs DuckDB's symbols, which a host such as Python keeps in a module that was loaded with RTLD_LOCAL.
 // Making the module global would affect every library that the process loads later. So the embedded library is linked
 // against a placeholder name, which is replaced here with the path of the module that is calling.
+//
+// A release links this file with the static build, which serves the hosts that cannot load the embedded library. The
+// others prefer that library, because plan templates need the extension and the host to share one copy of DuckDB.
 #include <dlfcn.h>
 #include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <map>
@@ -20,6 +24,9 @@ asm(".section .rodata\n"
     "library_end:\n"
     ".previous");
 extern "C" __attribute__((visibility("hidden"))) const char library_start[], library_end[];
+// These are null except in a release.
+extern "C" __attribute__((visibility("hidden"), weak)) void pailfs_load_extension(void *loader);
+extern "C" __attribute__((visibility("hidden"), weak)) void pailfs_share_embedded_binary(void *library);
 
 namespace {
 
@@ -28,7 +35,7 @@ using EntryPoint = void (*)(void *);
 [[noreturn]] void ThrowLoadError(const std::string &cause) {
 	throw std::runtime_error("cannot load the pailfs extension: " + cause +
 	                         "; this build needs a host that exports DuckDB's C++ symbols, such as Python or Node.js; "
-	                         "use the static build for the CLI, JDBC and Rust");
+	                         "use a release or the static build for the CLI, JDBC and Rust");
 }
 
 EntryPoint LoadLibrary(const std::string &host_path) {
@@ -50,7 +57,25 @@ EntryPoint LoadLibrary(const std::string &host_path) {
 		close(descriptor);
 		ThrowLoadError(dlerror());
 	}
+	if (pailfs_share_embedded_binary) {
+		pailfs_share_embedded_binary(library);
+	}
 	return reinterpret_cast<EntryPoint>(dlsym(library, "pailfs_duckdb_cpp_init"));
+}
+
+EntryPoint SelectEntryPoint(const std::string &host_path) {
+	if (!pailfs_load_extension) {
+		return LoadLibrary(host_path);
+	}
+	// scripts/check-release sets this variable, to test the static build from Python.
+	if (getenv("PAILFS_USE_STATIC_BUILD")) {
+		return pailfs_load_extension;
+	}
+	try {
+		return LoadLibrary(host_path);
+	} catch (const std::runtime_error &) {
+		return pailfs_load_extension;
+	}
 }
 
 } // namespace
@@ -66,7 +91,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(vo
 	std::unique_lock<std::mutex> guard(lock);
 	auto &entry_point = entry_points[host_path];
 	if (!entry_point) {
-		entry_point = LoadLibrary(host_path);
+		entry_point = SelectEntryPoint(host_path);
 	}
 	guard.unlock();
 	entry_point(loader);

@@ -1,5 +1,6 @@
 // Embeds the pailfs binary, so that an extension from a repository can start its daemon.
 #include <cstddef>
+#include <dlfcn.h>
 
 asm(".section .rodata\n"
     "binary_start: .incbin \"" EMBEDDED_BINARY_PATH "\"\n"
@@ -15,3 +16,9 @@ __attribute__((constructor)) void RegisterEmbeddedBinary() {
 }
 
 } // namespace
+
+// The loader's embedded `library` has its own copy of the Rust code.
+extern "C" void pailfs_share_embedded_binary(void *library) {
+	auto function = dlsym(library, "pailfs_register_embedded_binary");
+	reinterpret_cast<decltype(&pailfs_register_embedded_binary)>(function)(binary_start, binary_end - binary_start);
+}

@@ -166,7 +166,7 @@ unique_ptr<TransactionManager> CreateTransactionManager(optional_ptr<StorageExte
 } // namespace
 } // namespace pailfs
 
-extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(duckdb::ExtensionLoader &loader) {
+extern "C" void pailfs_load_extension(duckdb::ExtensionLoader &loader) {
 	using namespace pailfs; // NOLINT(google-build-using-namespace)
 	auto &instance = loader.GetDatabaseInstance();
 	loader.SetDescription("Keeps a DuckDB database in an S3 bucket, with one writer and many readers");
@@ -197,4 +197,9 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	EnableHashIndexes(instance);
 	RegisterTriggerCopies(instance);
 	RegisterSqlFunctions(loader);
+}
+
+// In a release, loader/loader.cpp overrides this entry point.
+extern "C" __attribute__((visibility("default"), weak)) void pailfs_duckdb_cpp_init(duckdb::ExtensionLoader &loader) {
+	pailfs_load_extension(loader);
 }
