@@ -9,6 +9,7 @@ import contextlib
 import json
 import queue
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
@@ -23,6 +24,8 @@ from zinfandel.ingest import quote_string
 from zinfandel.workload import DATABASE_FILE_NAME
 
 EXTENSION_PREFIX = "pailfs:"
+# A mount releases a superseded snapshot that has had no open file for this long.
+SNAPSHOT_GRACE_SECONDS = 10
 IfActive = Literal["fence", "wait", "error"]
 
 
@@ -67,7 +70,7 @@ class AttachReader:
     """Advances with `ATTACH OR REPLACE` before each request, as any DuckDB client can."""
 
     def __init__(self, target: Target) -> None:
-        self._config = target.config
+        self._config, self._path = target.config, Path(target.location)
         self._instance = duckdb.connect(config=self._config)
         self._attach = f"ATTACH OR REPLACE {quote_string(target.location)} AS db (READ_ONLY)"
         self._attach_lock = threading.Lock()
@@ -76,7 +79,12 @@ class AttachReader:
     def cursor(self) -> Iterator[DuckDBPyConnection]:
         """Yield a connection in a transaction, which its first table access pins to a snapshot."""
         with self._attach_lock:
+            started_at = time.monotonic()
             try:
+                connection = self._attach_latest()
+            except duckdb.IOException as error:
+                if not self._is_snapshot_released(error, time.monotonic() - started_at):
+                    raise
                 connection = self._attach_latest()
             except duckdb.FatalException:
                 # An I/O error during an earlier WAL replay has invalidated the whole instance.
@@ -85,6 +93,15 @@ class AttachReader:
         with connection:
             connection.execute("USE db; BEGIN")
             yield connection
+
+    def _is_snapshot_released(self, error: duckdb.IOException, attach_seconds: float) -> bool:
+        """Return whether an `ATTACH` was suspended between resolving `latest` and its open."""
+        return (
+            attach_seconds > SNAPSHOT_GRACE_SECONDS
+            and "Cannot open file" in str(error)
+            and "/snapshots-" in str(error)
+            and str(self._path.resolve()) not in str(error)
+        )
 
     def _attach_latest(self) -> DuckDBPyConnection:
         with contextlib.ExitStack() as cleanup:
