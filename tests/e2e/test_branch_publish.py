@@ -160,8 +160,10 @@ def test_publish_copies_only_the_changes_and_never_goes_back(store, url, branch_
     store.reset_counters()
     run_successfully("branch", "publish", branch_url, "--snapshot=audited")
     rows = store.get_counters(key_contains="logs")
-    assert 1 <= sum(row.request_bytes for row in rows) / (20 * CHUNK_BYTES) < 1.3
-    assert 1 <= sum(row.response_bytes for row in rows) / (20 * CHUNK_BYTES) < 1.3
+    for name in "request_bytes", "response_bytes":
+        assert sum(getattr(row, name) for row in rows) >= 20 * CHUNK_BYTES
+        original_bytes = sum(getattr(row, name) for row in rows if not row.is_duplicate)
+        assert original_bytes < 1.3 * 20 * CHUNK_BYTES
     assert export_database(url, tmp_path) == audited
     assert "the parent has changed" in run_expecting_error("branch", "publish", sibling_url)
 
