@@ -24,7 +24,7 @@ CACHED_ROW_COUNT = 100_000
 # These rows fill several log objects.
 UNCACHED_ROW_COUNT = 2_000_000
 # The filter needs every value, so no statistic can answer these.
-SELECT_GENERATIONS = "SELECT DISTINCT generation FROM {} WHERE value = hash(id, generation)"
+SELECT_GENERATIONS = "SELECT DISTINCT generation FROM {0} WHERE value = hash(id, generation, '{0}')"
 SELECT_CACHED = SELECT_GENERATIONS.format("cached")
 SELECT_UNCACHED = SELECT_GENERATIONS.format("uncached")
 
@@ -38,7 +38,9 @@ def pool(store, cleanup):
 
 
 def load_generation(writer, generation, table="cached", row_count=CACHED_ROW_COUNT):
-    columns = f"range AS id, {generation} AS generation, hash(range, {generation}) AS value"
+    """The tables share no block, since a read joins any running download of the same content."""
+    value = f"hash(range, {generation}, '{table}')"
+    columns = f"range AS id, {generation} AS generation, {value} AS value"
     writer.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT {columns} FROM range({row_count})")
     writer.execute("CHECKPOINT")
 
