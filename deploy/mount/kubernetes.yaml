@@ -12,7 +12,7 @@ spec:
     metadata:
       labels: { app: dashboard }
     spec:
-      # Bind this account to an IAM role with the reader policy of docs/stores.md.
+      # Create this account, and bind it to an IAM role with the reader policy of docs/stores.md.
       serviceAccountName: pailfs-reader
       # A writer mount admits only a client that it can kill after a failed sync.
       shareProcessNamespace: true
