@@ -87,9 +87,9 @@ def test_delete_that_overlaps_a_checkpoint(
     oracle.check_takeover()
 
 
-@pytest.mark.parametrize("completed_sync_count", [1, 2])
-def test_delete_that_waits_for_a_killed_checkpoint(store, url, start_oracle, completed_sync_count):
-    """The extension's writer is killed after `completed_sync_count` syncs of its checkpoint."""
+@pytest.mark.parametrize("action", ["black_hole", "delay_response"], ids=["lost", "applied"])
+def test_delete_that_waits_for_a_killed_checkpoint(store, url, start_oracle, action):
+    """The extension's writer is killed during the only manifest PUT of its checkpoint."""
     oracle = start_oracle(INDEXED_TABLE, ["FROM items WHERE id = 7", "FROM items WHERE id = 8"])
     oracle.run_steps(
         [
@@ -98,8 +98,11 @@ def test_delete_that_waits_for_a_killed_checkpoint(store, url, start_oracle, com
             "DELETE FROM items WHERE id = 7",
         ]
     )
-    filters = {"method": "PUT", "key_contains": "manifest", "skip": completed_sync_count}
-    with store.add_rule("black_hole", **filters) as rule:
+    filters = {"method": "PUT", "key_contains": "manifest"}
+    with (
+        store.add_rule(action, count=1, **filters) as rule,
+        store.add_rule("black_hole", **filters),
+    ):
         oracle.writer.call_method("start_checkpoint")
         rule.wait_until_triggered()
         oracle.writer.start_blocked_statement("COMMIT", "other")

@@ -6,6 +6,7 @@ import os
 import time
 
 import pytest
+from botocore.exceptions import ClientError
 
 from e2e.commands import flip_bits, invert_byte
 from e2e.support import wait_until
@@ -37,6 +38,24 @@ def replace_objects(store, bodies):
             store.delete_object(key)
         else:
             store.put_object(key, body)
+
+
+def damage_manifest(store, damage, old_manifest):
+    """Returns the manifest that it has replaced. A running mount can publish during this call."""
+    target = {"Bucket": store.bucket, "Key": MANIFEST_KEY}
+    while True:
+        reply = store.s3.get_object(**target)
+        manifest = reply["Body"].read()
+        body = old_manifest if damage == "rolled_back" else DAMAGES[damage](manifest)
+        try:
+            store.s3.put_object(**target, Body=body or b"", IfMatch=reply["ETag"])
+        except ClientError as error:
+            if error.response["Error"]["Code"] != "PreconditionFailed":
+                raise
+        else:
+            if body is None:
+                store.delete_object(MANIFEST_KEY)
+            return manifest
 
 
 def get_states(mounts):
@@ -86,11 +105,10 @@ def test_damaged_manifest_stops_the_writer_and_loses_nothing(cluster, damage):
     old_manifest = cluster.store.get_object(MANIFEST_KEY)
     cluster.wait_for_progress(ingest, readers, commit_count=5)
     cluster.stop_processes(ingest.process)
-    manifest, keys = cluster.store.get_object(MANIFEST_KEY), cluster.list_data_objects().keys()
+    keys = cluster.list_data_objects().keys()
 
     cluster.start_fault("unreachable", "sql", "api", "restarted")
-    body = old_manifest if damage == "rolled_back" else DAMAGES[damage](manifest)
-    replace_objects(cluster.store, {MANIFEST_KEY: body})
+    manifest = damage_manifest(cluster.store, damage, old_manifest)
     cluster.start_writer("restarted", mount=mount).expect_failure(120)
     if damage != "rolled_back":
         # A new process cannot distinguish an old manifest from the current one.
