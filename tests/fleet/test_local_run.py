@@ -24,7 +24,6 @@ SMALL_RUN_FLAGS = [
     "--warm-up-seconds=0",
     "--peer-address=127.0.0.1:0",
     "--scan-seconds=25",
-    "--retention=24h",
 ]
 SCHEDULE = """step = [
     {action = "throttling", delay_seconds = 4.8, duration_seconds = 3},
