@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join, join_all, join3, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -26,7 +26,7 @@ const PACED_RACER_COUNT: usize = 2;
 const RACER_BODY_BYTES: usize = 16 << 10;
 /// The time between two writes that a limit of one write a second to a key admits.
 const KEY_WRITE_INTERVAL: Duration = Duration::from_millis(1050);
-/// The time from the headers of the second racer of a spaced race to the bodies of both.
+/// The time from the headers of the second racer of a spaced race to its body.
 const SPACED_BODY_DELAY: Duration = Duration::from_millis(100);
 const SPACED_RACER_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long the delete of a probe's objects waits for its abandoned PUTs.
@@ -154,13 +154,18 @@ impl Store {
                 () = throttling.cancelled() => {}
                 () = has_ended.cancelled() => return Ok(()),
             }
-            spaced_keys = vec![self.generate_probe_key(), self.generate_probe_key()];
-            let (creation, replacement) = join(
-                store.race_spaced_writes(&spaced_keys[0], &Condition::IfAbsent, "If-None-Match"),
+            spaced_keys.extend((0..3).map(|_| self.generate_probe_key()));
+            let race_creations = |key, body_gap| {
+                store.race_spaced_writes(key, &Condition::IfAbsent, "If-None-Match", body_gap)
+            };
+            let (creation, replacement, slow_creation) = join3(
+                race_creations(&spaced_keys[0], Duration::ZERO),
                 store.race_spaced_replacements(&spaced_keys[1], &throttling),
+                // For a store that checks the condition at the headers, and counts the request later.
+                race_creations(&spaced_keys[2], KEY_WRITE_INTERVAL),
             )
             .await;
-            creation.and(replacement)
+            creation.and(replacement).and(slow_creation)
         };
         // With its own type, this future would exceed the compiler's depth limit in its callers.
         let races = join(run_races, run_spaced_races).boxed();
@@ -249,26 +254,28 @@ impl Store {
     ) -> Result<()> {
         let condition = Condition::IfMatch(self.race_creations(key, 1, throttling).await?);
         sleep(KEY_WRITE_INTERVAL).await;
-        self.race_spaced_writes(key, &condition, "If-Match").await
+        self.race_spaced_writes(key, &condition, "If-Match", Duration::ZERO).await
     }
 
     /// A store that admits one write a second to a key throttles all simultaneous racers but one.
-    /// These two start a second apart, and overlap because they send their bodies together. They
-    /// are not retried, since a retry would be in no race.
+    /// These two start a second apart, and overlap because the first sends its body `body_gap` after
+    /// the second. They are not retried, since a retry would be in no race.
     async fn race_spaced_writes(
         &self,
         key: &str,
         condition: &Condition,
         header: &str,
+        body_gap: Duration,
     ) -> Result<()> {
         let body_time = Instant::now() + KEY_WRITE_INTERVAL + SPACED_BODY_DELAY;
-        let try_write = async |delay| {
+        let try_write = async |delay, body_time| {
             sleep(delay).await;
             let write = self.backend.put(key, self.generate_racer_body(), condition);
             let reply = timeout(SPACED_RACER_TIMEOUT, delay_request_body(body_time, write)).await;
             matches!(reply, Ok(Ok(_)))
         };
-        let successes = join(try_write(Duration::ZERO), try_write(KEY_WRITE_INTERVAL)).await;
+        let first_write = try_write(Duration::ZERO, body_time + body_gap);
+        let successes = join(first_write, try_write(KEY_WRITE_INTERVAL, body_time)).await;
         self.executor.key_pacer.record_attempt(self.describe_keys(&[key.into()]), Duration::ZERO);
         match successes {
             (true, true) => Err(describe_race(2, 2, &describe_non_atomic_condition(header))),

@@ -17,6 +17,11 @@ pub(crate) async fn delay_request_body<F: Future>(start_time: Instant, request: 
     BODY_START_TIME.scope(start_time, request).await
 }
 
+/// Returns the `start_time` of the enclosing [`delay_request_body`], if there is one.
+pub(crate) fn find_body_start_time() -> Option<Instant> {
+    BODY_START_TIME.try_with(|time| *time).ok()
+}
+
 pub(super) struct MeteredBody<B> {
     inner: B,
     /// The rest of the last frame of `inner`.
@@ -47,7 +52,7 @@ impl<B> MeteredBody<B> {
 
     /// Applies the enclosing [`delay_request_body`], if there is one.
     pub fn with_task_delay(self) -> Self {
-        let delay = BODY_START_TIME.try_with(|time| Box::pin(sleep_until(*time))).ok();
+        let delay = find_body_start_time().map(|time| Box::pin(sleep_until(time)));
         Self { delay, ..self }
     }
 }
