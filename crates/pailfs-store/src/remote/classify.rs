@@ -18,8 +18,9 @@ const THROTTLING_CODE_PARTS: [&str; 5] =
 const KEY_REFUSAL_PARTS: [&str; 4] =
     ["for the same object", "object mutation", "changes to the object", "Changing object "];
 /// In lower case: parts of the codes and reason phrases of a 409 that no concurrent request caused.
-const PERMANENT_CONFLICT_PARTS: [&str; 8] = [
+const PERMANENT_CONFLICT_PARTS: [&str; 9] = [
     "immutab",
+    "objectlocked",
     "archived",
     "rehydrat",
     "snapshots",
@@ -113,6 +114,7 @@ fn find_permanent_cause(status: u16, code: &str) -> Option<&'static str> {
             code,
             "InvalidObjectState"
                 | "ObjectLocked"
+                | "ObjectLockedByBucketPolicy"
                 | "RetentionPolicyNotMet"
                 | "ObjectUnderActiveHold"
         ),
@@ -174,7 +176,7 @@ pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &st
             ))
         }
         (200 | 404 | 408 | 500.., _)
-        | (_, "RequestTimeout" | "IncompleteBody")
+        | (_, "RequestTimeout" | "IncompleteBody" | "ClientDisconnect")
         | (_, "BadDigest" | "CrcMismatch" | "XAmzContentSHA256Mismatch") => {
             StoreError::Unreachable(reply)
         }
@@ -230,6 +232,14 @@ mod tests {
     }
 
     #[test]
+    fn an_interrupted_upload_is_transient() {
+        for code in ["RequestTimeout", "IncompleteBody", "ClientDisconnect"] {
+            let error = classify(400, &format!("<Code>{code}</Code>"));
+            assert!(matches!(error, StoreError::Unreachable(_)), "{error}");
+        }
+    }
+
+    #[test]
     fn key_management_throttling_is_throttling() {
         let error = classify(400, "<Code>KMS.ThrottlingException</Code>");
         assert!(matches!(error, StoreError::Throttled(_)));
@@ -252,6 +262,10 @@ mod tests {
             (409, "BlobArchived", true),
             (409, "ContainerBeingDeleted", true),
             (403, "InvalidObjectState", true),
+            // R2 documents status 403 for a bucket lock, and is reported to send 409.
+            (403, "ObjectLockedByBucketPolicy", true),
+            (409, "ObjectLockedByBucketPolicy", true),
+            (200, "ObjectLockedByBucketPolicy", true),
             (403, "AccessDenied", false),
             (400, "ExpiredToken", false),
         ] {
