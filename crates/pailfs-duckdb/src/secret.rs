@@ -12,8 +12,15 @@ use pailfs_url::{Scheme, VolumeUrl};
 /// Holds the parameters that the statement gave to a provider, for a secret with `REFRESH`.
 const REFRESH_PREFIX: &str = "refresh_info.";
 /// These have no effect on the store that is reached, or on the rights.
-const NEUTRAL_PARAMETERS: [&str; 5] =
-    ["url_style", "url_compatibility_mode", "refresh", "validation", "account_id"];
+const NEUTRAL_PARAMETERS: [&str; 6] = [
+    "url_style",
+    "url_compatibility_mode",
+    "refresh",
+    "validation",
+    "account_id",
+    // The `aws` extension adds this to a secret with the provider `credential_chain`.
+    "expiration_epoch_ms",
+];
 const APPLIED_PARAMETERS: [&str; 7] =
     ["key_id", "secret", "session_token", "region", "endpoint", "use_ssl", "profile"];
 /// Google Cloud Storage has no regions in its requests.
@@ -190,6 +197,14 @@ mod tests {
     fn global_endpoint_becomes_regional() {
         let variables = apply_secret("config", "endpoint=s3.amazonaws.com region=eu-west-1");
         assert!(variables.contains("https://s3.eu-west-1.amazonaws.com"), "{variables}");
+    }
+
+    #[test]
+    fn the_expiration_that_a_chain_stores_is_accepted() {
+        assert_eq!(
+            apply_secret("credential_chain", "key_id=k secret=s expiration_epoch_ms=1"),
+            r#"{"AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}"#
+        );
     }
 
     #[test]
