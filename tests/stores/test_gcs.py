@@ -124,6 +124,9 @@ def test_service_account_key_signs_the_token(monkeypatch, tmp_path):
         ("GCE_METADATA_HOST", "127.0.0.1:0", "missing credentials"),
         ("GOOGLE_APPLICATION_CREDENTIALS", "/missing.json", "cannot read /missing.json"),
         ("GOOGLE_APPLICATION_CREDENTIALS", '{"private_key": "secret-4711"}', "not its content"),
+        pytest.param(
+            "GOOGLE_APPLICATION_CREDENTIALS", "secret-4711" * 300, "not its content", id="base64"
+        ),
         ("CLOUDSDK_AUTH_ACCESS_TOKEN", "Bearer secret-4711", "contains whitespace"),
         ("GOOGLE_BASE_URL", "http://a:secret-4711@127.0.0.1:0", "invalid GOOGLE_BASE_URL"),
     ],

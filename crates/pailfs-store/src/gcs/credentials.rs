@@ -18,6 +18,8 @@ use crate::{AccessIdentity, Result, StoreError};
 
 const DEFAULT_METADATA_HOST: &str = "metadata.google.internal";
 const METADATA_TOKEN_PATH: &str = "/computeMetadata/v1/instance/service-accounts/default/token";
+/// A service account's key in Base64 has about 3,000 bytes, and must not be quoted as a path.
+const MAX_PATH_BYTES: usize = 1024;
 const MISSING_CREDENTIALS: &str = "missing credentials: set GOOGLE_APPLICATION_CREDENTIALS, or run \
                                    `gcloud auth application-default login`";
 
@@ -45,7 +47,8 @@ impl TokenOrigin {
         }
         let path = get_variable("GOOGLE_APPLICATION_CREDENTIALS");
         // The errors about the file quote its path.
-        if path.as_ref().is_some_and(|path| path.contains(['{', '\n'])) {
+        let is_content = |text: &String| text.contains(['{', '\n']) || text.len() > MAX_PATH_BYTES;
+        if path.as_ref().is_some_and(is_content) {
             return Err(StoreError::InvalidConfiguration(
                 "GOOGLE_APPLICATION_CREDENTIALS must be the path of a file, and not its content"
                     .into(),
