@@ -36,6 +36,15 @@ impl Table {
         table_key: &str,
         key: &K,
     ) -> Result<Option<Entry<K, V>>> {
+        Ok(self.decode_page(table_key, key)?.into_iter().find(|entry| entry.0 == *key))
+    }
+
+    /// Returns the entries of the only page that can have `key`.
+    pub(crate) fn decode_page<K: Key, V: Value>(
+        &self,
+        table_key: &str,
+        key: &K,
+    ) -> Result<Vec<Entry<K, V>>> {
         let (mut low, mut high) = (0, self.pages.len());
         while high - low > 1 {
             let middle = low.midpoint(high);
@@ -44,9 +53,7 @@ impl Table {
                 .map_err(|error| Error::corrupt(table_key, error))?;
             if first_key <= *key { low = middle } else { high = middle }
         }
-        let Some(page) = self.pages.get(low) else { return Ok(None) };
-        let entries: Vec<Entry<K, V>> = decode_value(table_key, page)?;
-        Ok(entries.into_iter().find(|entry| entry.0 == *key))
+        self.pages.get(low).map_or(Ok(Vec::new()), |page| decode_value(table_key, page))
     }
 
     /// Returns all entries. Errors name the table as `table_key`.

@@ -19,6 +19,7 @@ use super::merge::MergePlan;
 use super::{LivenessState, Maintenance};
 use crate::catalog::suggest_repair;
 use crate::format::{ChunkRef, Manifest, ObjectId, ObjectKind, ObjectRecord, Usage};
+use crate::index::DecodedPages;
 use crate::writer::{Edit, LogObject, PinSet};
 use crate::{ChunkKey, Error, Result};
 
@@ -54,9 +55,9 @@ impl Maintenance {
         deleted_objects.retain(|object_id| catalog.contains(object_id));
         let mut records: RecordChanges = deleted_objects.iter().map(|&id| (id, None)).collect();
         let mut moved_chunks = BTreeMap::new();
+        let (layers, pages) = (&manifest.chunks.layers, DecodedPages::default());
         for Relocation { key, source, target, object } in &relocations {
-            if volume.find_chunk(&manifest.chunks.layers, *key, Priority::Background).await?
-                == Some(*source)
+            if volume.find_chunk(layers, *key, Priority::Background, &pages).await? == Some(*source)
             {
                 references.remove_reference(source);
                 references.add_reference(target);

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use pailfs_store::Priority;
 
 use crate::format::{ChunkRef, Index, ObjectId};
-use crate::index::Scan;
+use crate::index::{DecodedPages, Scan};
 use crate::{ChunkKey, Result, Volume};
 
 /// How many keys are looked up at once, so that their tables load in parallel.
@@ -65,9 +65,10 @@ impl ReferenceChanges {
                 }
             }
             if entry.is_none() || written_keys.len() == LOOKUP_BATCH_SIZE {
+                let pages = DecodedPages::default();
                 let lookups = written_keys
                     .drain(..)
-                    .map(|key| volume.find_chunk(flushed, key, Priority::Background));
+                    .map(|key| volume.find_chunk(flushed, key, Priority::Background, &pages));
                 try_join_all(lookups)
                     .await?
                     .iter()

@@ -15,6 +15,10 @@ use crate::grid::{Span, slice_spans};
 use crate::prefetch::{Client, GroupPart, Prefetcher, ScanId};
 use crate::{Error, FileRecord, Namespace, Result};
 
+/// How many chunks a digest looks up before it yields. All clients request thousands of digests of
+/// a new checkpoint at once, which would otherwise occupy every thread, and stall all reads.
+const DIGEST_BATCH_SIZE: usize = 1024;
+
 /// The files as one sync left them.
 pub struct SnapshotDirectory {
     /// The version of that sync.
@@ -196,7 +200,14 @@ impl SnapshotDirectory {
         let keys: Vec<ChunkKey> =
             blocks.iter().flatten().map(|span| file.get_chunk_key(span.index)).collect();
         let snapshot = self.get_snapshot()?;
-        let mut chunks = snapshot.find_chunks(&keys, Priority::Foreground).await?.into_iter();
+        let mut chunks = Vec::with_capacity(keys.len());
+        for batch in keys.chunks(DIGEST_BATCH_SIZE) {
+            if !chunks.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            chunks.extend(snapshot.find_chunks(batch, Priority::Foreground).await?);
+        }
+        let mut chunks = chunks.into_iter();
         let digest_block = |spans: &Vec<Span>| {
             let mut hasher = Xxh3::new();
             for (span, chunk) in spans.iter().zip(&mut chunks) {
