@@ -24,7 +24,7 @@ DuckDB's `INSTALL` downloads one file, and the extension needs the `pailfs` bina
 | Embedded, and extracted into the cache directory | One copy for all processes | Needs a writable directory without `noexec`, and the removal of old copies. The copy is not verified again |
 | **Embedded, and run from a memory file** | The signature covers it at each load, and the versions always match | Each start copies it, and a daemon keeps that copy in memory. `vm.memfd_noexec=2` forbids it |
 
-On x86-64, the binary has 44 MB and the extension 80 MB with it. The wheel has 50 MB.
+On x86-64, the binary has 44 MB, and is over half of the extension. The wheel has about 50 MB.
 
 The wheel has the same extension, so one file is tested. There the binary beside it still takes precedence. The wheel's copy is unsigned: DuckDB checks a file that is
 loaded by path only against its own keys, and so the wheel's checksum does not depend on the releaser's key.

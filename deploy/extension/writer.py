@@ -19,16 +19,18 @@ INSERT_BATCH = """
     SELECT (SELECT coalesce(max(id) + 1, 0) FROM shipments) + range, random() FROM range(?)
 """
 
-# Process 1 of a container ignores SIGTERM unless it has a handler. Closing the writer lets a
-# standby take over at once.
+# Process 1 of a container ignores SIGTERM unless it has a handler.
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
 
 url = os.environ["PAILFS_URL"]
 print(f"waiting for {url}", flush=True)
 # An error ends the process. After its restart it is a standby, and fences no live writer.
 with pailfs.open_writer(url, if_active="wait", mount_options=sys.argv[1:]) as writer:
+    # The running batch then finishes, and the close lets a standby take over at once.
+    received_signals: list[int] = []
+    signal.signal(signal.SIGTERM, lambda signal_number, _: received_signals.append(signal_number))
     writer.execute(CREATE_TABLE)
-    while True:
+    while not received_signals:
         writer.execute(INSERT_BATCH, [BATCH_ROW_COUNT])
         print(f"committed version {writer.version}", flush=True)
         time.sleep(BATCH_INTERVAL_SECONDS)

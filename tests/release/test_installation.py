@@ -26,6 +26,7 @@ TOOLS = REPOSITORY_ROOT / ".tools"
 PYTHON_CLIENT = """
 import sys, duckdb
 with duckdb.connect(config={"autoinstall_known_extensions": False}) as connection:
+    connection.execute("SET enable_progress_bar = false")
     print(*connection.execute(sys.argv[-1]).fetchone(), sep=",")
 """
 NODE_CLIENT = """
@@ -203,5 +204,7 @@ def test_aarch64_release_under_qemu(release_directory, url, open_reader, tmp_pat
 
     run_sql = partial(run_python, PYTHON_CLIENT, env=environment)
     check_repository_client(run_sql, release_directory / "repository", url)
-    assert run_python(PACKAGE_CLIENT, url, env=environment) == "aarch64 2000 False\n"
+    # A statement that takes over 2 s prints a progress bar first.
+    output = run_python(PACKAGE_CLIENT, url, env=environment)
+    assert output.splitlines()[-1] == "aarch64 2000 False"
     assert count_rows(open_reader()) == 2000
