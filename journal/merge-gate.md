@@ -83,7 +83,48 @@ That library is not part of the gate.
 | More than 256 reads for unknown certificates | [Hedged GETs](many-volumes.md#one-peer-port) | Fixed in the product |
 | `test_sigkill_at_each_step[checkpoint-mount]` reached its timeout | Nine rounds, each of which adds 130 MB and audits the whole database, and then the deletion of their caches | The two longest cases are split by rule action. Every step remains, and the final database has about half the size |
 
-At a load average of 110 to 180, the four split cases took 100 to 190 s, and their teardowns 52 to 132 s, in one run. The proxies of `test_transport.py` and `test_malformed_replies.py` still listen on 127.0.0.1.
+At a load average of 110 to 180, the four split cases took 100 to 190 s, and their teardowns 52 to 132 s, in one run.
+
+## Forced orders
+
+The gate then refused five of seven submissions, each for one test. A whole run with thread stalls fails in at most a few of its 5,200 cases, which is too
+slow a search. Two further perturbations force the orders that a busy machine only rarely produces. Neither is part of the gate.
+
+- **A slow tail.** A patched emulator delays 2 to 3% of all requests, and 5 to 10% of those for log objects, by 0.3 to 1.2 s, before or after it applies them. That causes hedged
+  requests, and originals that land after their duplicates.
+- **A slow test.** A `sys.settrace` hook sleeps for 1.3 s before lines of the test function, so that the idle publish and other timers fire between them.
+
+| Run | Cases | Failures, without those that the run's own setup caused |
+|---|---|---|
+| The tail, on the tests that count requests or list objects | 488 | 10; 7 of them were [leftover probes](bugs/overtaken-probe-write-outlives-its-delete.md) |
+| The tail, and a sleep before a fifth of the lines | 917, and 108 of `tests/faults` | 4 |
+| A sleep before each of the first 14 lines | 906 | 9 |
+| Thread stalls, on the Rust tests without the model and the simulation | 8 runs of 420 | 0 |
+
+| Failure | Cause | Change |
+|---|---|---|
+| Connection resets in the MinIO pass | MinIO sends a 412 before it reads the body, and closes the socket. If the proxy's write failed first, hyper dropped the response | The proxy ignores that write error. Resets in 1,200 refused PUTs fell from 7 to 0 |
+| A small import had no log object | [A fault of the product](bugs/close-cancels-an-inline-upload.md) | Fixed |
+| `copy` uploaded 1.25 times the changed bytes | A hedged upload | The emulator counts a request separately if an identical one is running. The upper bounds of four test files exclude those |
+| A loop over the indexes of PUTs ended early | A duplicate overtook the selected PUT before it reached its fault | The loop counts matched requests |
+| `NoSuchKey` while a test copied a live volume | A probe was deleted after the listing | `read_bucket` omits such an object |
+| An open file's unsynced bytes were published, in two tests | Each subprocess closes the descriptors that it inherits. The mount takes that for the file's close, and publishes 1 s later | A child process holds the file. The known issues list this |
+| A query waited for 300 s | Two tables had equal blocks. Its read joined the prefetch of the other table's copy, which the test blocks | The tables differ |
+| A restored manifest was refused as a rollback | An idle publish landed between the test's read of the manifest and its damage | The damage is a conditional PUT |
+| A rule for the second PUT of a checkpoint never triggered | A checkpoint has only one. The test had passed because background work sent further PUTs 11 and 17 s later | It holds that one PUT, and so again kills the writer inside its checkpoint |
+| A lease remained on Azurite | Requests timed out for 25 s at a load average of 200. The stage needs 1 s of Azurite's CPU. The inferred cause is that the scheduler gave one share to the session of all pytest workers | The servers have their own sessions. Not reproduced |
+
+Reading found ports that a test picked and released before its daemon bound them. `reserve_port` now takes them from below the ephemeral range, under a lock
+between processes. A first attempt to reproduce the resets, with 2,000 refused PUTs of up to 300 KB, had none: it needed the thread stalls.
+
+These tests also failed, and are unchanged. Each tests a timeout of the product or samples a running operation, and needs a stall of the given length.
+
+| Test | Stall |
+|---|---|
+| `test_waiting_commits_share_one_checkpoint`, `test_sigint_follows_a_saved_commit` | Up to 1.3 s, between two adjacent calls |
+| `test_staged_change_of_root_belongs_to_the_volumes_owner`, `test_index_build_reports_its_progress`, `test_checkpoint_that_doubles_the_database_stays_within_the_bounds` | The whole sampled operation |
+| `test_idle_connections_do_not_delay_a_member`, `test_health_warns_before_a_client_loses_its_snapshot`, `test_old_write_transaction_can_commit_while_another_commit_waits` | 3 s or more |
+| `test_scan_on_a_mount_evicts_nothing_that_other_handles_read` | Half of all downloads delayed by up to 2 s |
 
 ## What remains
 
