@@ -96,7 +96,7 @@ slow a search. Two further perturbations force the orders that a busy machine on
 
 | Run | Cases | Failures, without those that the run's own setup caused |
 |---|---|---|
-| The tail, on the tests that count requests or list objects | 488 | 10; 7 of them were [leftover probes](bugs/overtaken-probe-write-outlives-its-delete.md) |
+| The tail, on the tests that count requests or list objects | 488 | 10; 7 of them had [probe objects](bugs/overtaken-probe-write-outlives-its-delete.md) |
 | The tail, and a sleep before a fifth of the lines | 917, and 108 of `tests/faults` | 4 |
 | A sleep before each of the first 14 lines | 906 | 9 |
 | Thread stalls, on the Rust tests without the model and the simulation | 8 runs of 420 | 0 |
@@ -106,6 +106,7 @@ slow a search. Two further perturbations force the orders that a busy machine on
 | Connection resets in the MinIO pass | MinIO sends a 412 before it reads the body, and closes the socket. If the proxy's write failed first, hyper dropped the response | The proxy ignores that write error. Resets in 1,200 refused PUTs fell from 7 to 0 |
 | A small import had no log object | [A fault of the product](bugs/close-cancels-an-inline-upload.md) | Fixed |
 | `copy` uploaded 1.25 times the changed bytes | A hedged upload | The emulator counts a request separately if an identical one is running. The upper bounds of four test files exclude those |
+| Probes of a running writer changed a comparison of the bucket, and counted as orphans after a step of the clock | The writer deletes them in the background | One test counts the refused command's writes instead, and the other waits for the delete |
 | A loop over the indexes of PUTs ended early | A duplicate overtook the selected PUT before it reached its fault | The loop counts matched requests |
 | `NoSuchKey` while a test copied a live volume | A probe was deleted after the listing | `read_bucket` omits such an object |
 | An open file's unsynced bytes were published, in two tests | Each subprocess closes the descriptors that it inherits. The mount takes that for the file's close, and publishes 1 s later | A child process holds the file. The known issues list this |

@@ -31,19 +31,26 @@ def volume(open_writer):
         writer.execute("CREATE TABLE items AS SELECT hash(range) AS id FROM range(500_000)")
 
 
+def run_refused_mount(pattern, url, mountpoint, *options, **environment):
+    """Checks that `pailfs mount` fails with `pattern` in its message, and returns that."""
+    was_mounted = is_mounted(mountpoint)
+    result = run_pailfs("mount", url, mountpoint, *options, environment=environment, timeout=60)
+    assert result.returncode != 0
+    assert re.search(pattern, result.stderr, re.IGNORECASE), result.stderr
+    assert "panicked" not in result.stderr
+    assert is_mounted(mountpoint) == was_mounted
+    return result.stderr
+
+
 @pytest.fixture
 def expect_refusal(store, url, tmp_path):
-    """Returns a function that checks that `pailfs mount` fails with `pattern` in its message."""
+    """Returns a function that calls `run_refused_mount`, and checks that no object changes."""
 
     def mount_and_check(pattern, *options, url=url, mountpoint=tmp_path / "mount", **environment):
-        objects_before, was_mounted = read_bucket(store), is_mounted(mountpoint)
-        result = run_pailfs("mount", url, mountpoint, *options, environment=environment, timeout=60)
-        assert result.returncode != 0
-        assert re.search(pattern, result.stderr, re.IGNORECASE), result.stderr
-        assert "panicked" not in result.stderr
-        assert is_mounted(mountpoint) == was_mounted
+        objects_before = read_bucket(store)
+        message = run_refused_mount(pattern, url, mountpoint, *options, **environment)
         assert read_bucket(store) == objects_before
-        return result.stderr
+        return message
 
     return mount_and_check
 
@@ -186,15 +193,17 @@ def test_missing_fuse_device(store, url, volume, tmp_path, role):
     assert read_bucket(store) == objects_before
 
 
-def test_mountpoint_in_use(store, start_mount, expect_refusal, tmp_path):
+def test_mountpoint_in_use(store, url, start_mount, tmp_path):
     mount = start_mount("writer", writer=True)
-    other_url = store.get_url("other")
-    expect_refusal("in use|already", "--writer", url=other_url, mountpoint=mount.mountpoint)
-    expect_refusal("in use|already", "--writer", mountpoint=mount.mountpoint)
+    for refused_url in (store.get_url("other"), url):
+        run_refused_mount("in use|already", refused_url, mount.mountpoint, "--writer")
     (tmp_path / "occupied").mkdir()
     (tmp_path / "occupied/file").touch()
-    expect_refusal("not empty", "--writer", mountpoint=tmp_path / "occupied")
-    expect_refusal("not a directory", "--writer", mountpoint=tmp_path / "occupied/file")
+    run_refused_mount("not empty", url, tmp_path / "occupied", "--writer")
+    run_refused_mount("not a directory", url, tmp_path / "occupied/file", "--writer")
+    # The running writer changes the bucket in the background, as another client.
+    operations = {row.operation for row in store.get_counters(client="default")}
+    assert operations <= {"GetObject", "ListObjects"}
     write_file(mount.latest / "file", b"the writer is not fenced")
 
 

@@ -145,6 +145,8 @@ def test_collection_and_verification_ignore_the_records(store, url, start_peer):
     wait_until(lambda: len(store.list_objects("volume/peers/")) == 2)
     records = store.list_objects("volume/peers/")
     store.set_clock_offset(7 * 24 * 3600)
+    # The writer deletes its probes in the background, and they now count as orphans.
+    wait_until(lambda: not store.list_objects("volume/probes/"))
     assert json.loads(run_successfully("gc", url, "--json"))["orphaned_objects"] == 0
     run_successfully("verify", url)
     assert store.list_objects("volume/peers/") == records
