@@ -184,3 +184,5 @@ Three machines of 4 cores with seven readers each, a commit every 5 s, and one r
 | Peak RSS, MiB; its growth | 916; 1.05 | 872; 1.03 | 1,219; 1.11 |
 
 The data blocks of this table are shared between row groups, so the file has 1.1 GiB, and no run has had the downloads or the chunk index of 2 TB.
+
+![Staleness, latency, bucket size, memory and CPU of the run with peers](fleet-full-size-timeline.png)

@@ -20,7 +20,7 @@ from benchmarks.alternatives.clickhouse_workers import (
     Instance,
 )
 from benchmarks.alternatives.sources import prepare_parquet_files, write_signed_rows
-from benchmarks.alternatives.system import CONNECTION_COUNT, build_reader_settings, warm_up_readers
+from benchmarks.alternatives.system import CONNECTION_COUNT, warm_up_readers
 from benchmarks.datasets import prepare_virtual_environment
 from benchmarks.traffic.deployment import BaseDeployment, Readers
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS
@@ -38,6 +38,15 @@ _SETTINGS = (
     "min_insert_block_size_rows = 10000000",
     "min_insert_block_size_bytes = 0",
 )
+# With these, a reader served 1.4 times the rate that it did with a thread for each CPU and the
+# default thread pools for reads. See journal/alternatives.md.
+_READER_SETTINGS = {
+    "max_threads": "1",
+    "local_filesystem_read_method": "pread",
+    "remote_filesystem_read_method": "read",
+    "remote_filesystem_read_prefetch": "0",
+    "allow_prefetched_read_pool_for_remote_filesystem": "0",
+}
 _TABLE_SETTINGS = (
     "table_disk = 1",
     "index_granularity = 2048",
@@ -103,7 +112,7 @@ class ClickHouseDeployment(BaseDeployment):
             WHERE active AND table = '{self._schema.fact_table}'"""
 
     def _start_reader(self, is_cold: bool) -> ChildProcess:
-        settings = build_reader_settings(self._context, "max_threads")
+        settings = _READER_SETTINGS | self._context.options.traffic.variants[0].settings
         open_client = partial(
             ClickHouseClient,
             self._configure_instance("cold" if is_cold else "reader", settings),

@@ -19,10 +19,10 @@ from zinfandel.ingest import quote_string
 CONNECTION_COUNT = 8
 
 
-def build_reader_settings(context: Context, thread_setting: str = "threads") -> dict[str, str]:
-    """Return one thread for each of the readers' CPUs, and the settings of `--variant`."""
+def build_reader_settings(context: Context) -> dict[str, str]:
+    """Return one DuckDB thread for each of the readers' CPUs, and the settings of `--variant`."""
     traffic = context.options.traffic
-    return {thread_setting: str(traffic.search_cpu_count), **traffic.variants[0].settings}
+    return {"threads": str(traffic.search_cpu_count), **traffic.variants[0].settings}
 
 
 def warm_up_readers(processes: Sequence[ChildProcess], statements: Sequence[str]) -> None:
