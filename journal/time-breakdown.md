@@ -37,7 +37,7 @@ The nine dashboard panels read only the last month, which every machine caches. 
 ## The table
 
 Times in the third column are those of half of the machines, of 90%, and of the last. Shares are means of the kernel's CPU counters, over the machines and the whole phase.
-"Sending" is the tunnel, the VM's agent and the emulator's router. A second load of 20 GB shared the shards for the first 2 minutes of the load.
+"Sending" is the tunnel, the VM's own processes and the emulator's router. A second load of 20 GB shared the shards for the first 2 minutes of the load.
 
 | Phase | The limit, and how it was counted | Measured | Where the machines' time went | Why the last were last |
 |---|---|---|---|---|
@@ -189,7 +189,7 @@ The cause of the 5 s was not traced, and this did not run again with the fix.
 | 6,000 at 70 ms | Slow machines (section 4) | 84 ms, and 33 ms undisturbed |
 | 300 ms after a loss | The preload (section 3) | 289 ms before it, and 3,136 ms during it |
 
-## The brief's 400 readers
+## Zinfandel's 400 readers
 
 `scripts/fleet` then ran on the same machines for 288 s, with the fix: 60 daemons, two on each machine, 20 GB with caches of 1.4 GB, and 394 requests a second. The faults were 30 s with half of the
 requests throttled, the large checkpoint, and the writer's freeze.
