@@ -99,6 +99,8 @@ slow a search. Two further perturbations force the orders that a busy machine on
 | The tail, on the tests that count requests or list objects | 488 | 10; 7 of them had [probe objects](bugs/overtaken-probe-write-outlives-its-delete.md) |
 | The tail, and a sleep before a fifth of the lines | 917, and 108 of `tests/faults` | 4 |
 | A sleep before each of the first 14 lines | 906 | 9 |
+| The tail, and a sleep before 60% of the lines, on other tests and parameters | 772 | 0 |
+| A tail of 10%, on the tests that compare the bucket, after the fix of the probes | 266 | 2 |
 | Thread stalls, on the Rust tests without the model and the simulation | 8 runs of 420 | 0 |
 
 | Failure | Cause | Change |
@@ -117,6 +119,9 @@ slow a search. Two further perturbations force the orders that a busy machine on
 
 Reading found ports that a test picked and released before its daemon bound them. `reserve_port` now takes them from below the ephemeral range, under a lock
 between processes. A first attempt to reproduce the resets, with 2,000 refused PUTs of up to 300 KB, had none: it needed the thread stalls.
+
+A third hook logged the share of its timeout that each wait used, in 86 of the longest tests and in a part of a whole run. The largest was 61%, for fixed
+timers of the product.
 
 These tests also failed, and are unchanged. Each tests a timeout of the product or samples a running operation, and needs a stall of the given length.
 
