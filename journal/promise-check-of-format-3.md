@@ -91,7 +91,7 @@ Each volume backs off separately, so that one tenant's throttling delays no othe
 **Seen once, and unexplained.** In the one-write run of `c81edfc`, 20 s into an outage, a new request of the dormant reader failed after 2.5 s with "snapshot expired: its lease was not renewed in time".
 Its daemon was a minute old, and its lease lasts 30 minutes. The request had version 134, and the next one got 140 after the outage, with a staleness that shows that the daemon had seen 140 before it.
 The guarantees allow an error in an outage, so the checker accepted it, but the message names a wrong cause, and the manual says that the query waits.
-The lease may have moved past 134 while the reader was dormant. `dormant_outage.py`, which has no such commit before the outage, does not reproduce it.
+The lease may have moved past 134 while the reader was dormant. `dormant_outage.py` does not reproduce it, and neither did a variant with 12 checkpoints before the outage.
 
 ## 1,000 databases
 
