@@ -39,6 +39,10 @@ pub trait Platform: Send + Sync + 'static {
     fn read_host_time(&self) -> HostTime {
         HostTime { boot_id: String::new(), monotonic: self.get_time(), wall: self.get_time() }
     }
+    /// Returns [`HostTime::wall`], without the cost of reading the boot id.
+    fn read_wall_clock(&self) -> Duration {
+        self.read_host_time().wall
+    }
     /// Returns a uniformly distributed random number.
     fn generate_random(&self) -> u64;
     /// Runs `task` in the background.
@@ -66,8 +70,12 @@ impl Platform for SystemPlatform {
     fn read_host_time(&self) -> HostTime {
         let boot_id =
             std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let wall = self.read_wall_clock();
         HostTime { boot_id: boot_id.trim().into(), monotonic: self.get_time(), wall }
+    }
+
+    fn read_wall_clock(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
     fn generate_random(&self) -> u64 {

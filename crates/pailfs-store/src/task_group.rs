@@ -65,6 +65,10 @@ impl Platform for TaskGroup {
         self.system.read_host_time()
     }
 
+    fn read_wall_clock(&self) -> Duration {
+        self.system.read_wall_clock()
+    }
+
     fn generate_random(&self) -> u64 {
         self.system.generate_random()
     }

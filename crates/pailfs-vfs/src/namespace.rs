@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use pailfs_duckdb::version_series::is_same_series;
 use pailfs_engine::format::{Envelope, Format, Manifest, decode_value, encode_value};
-use pailfs_engine::{ChunkKey, FileId};
+use pailfs_engine::{ChunkKey, FileId, Volume};
 use serde::{Deserialize, Serialize};
 
 use crate::namespace_fields::NamespaceFields;
@@ -61,22 +60,29 @@ impl From<Format1FileRecord> for FileRecord {
     }
 }
 
-fn read_wall_clock() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
+/// The time affects the size of a journal entry, so a simulation repeats only with the platform's clock.
+fn read_wall_clock(volume: &Volume) -> u64 {
+    volume.get_store().get_platform().read_wall_clock().as_nanos() as u64
 }
 
 impl FileRecord {
     /// Returns an empty file that has the id `next_file_id`, which is incremented.
-    pub(crate) fn allocate(next_file_id: &mut u64) -> Self {
+    pub(crate) fn allocate(next_file_id: &mut u64, volume: &Volume) -> Self {
         let id = FileId(*next_file_id);
         *next_file_id += 1;
-        Self { id, revision: 0, size: 0, grid: Grid::default(), modified_at: read_wall_clock() }
+        Self {
+            id,
+            revision: 0,
+            size: 0,
+            grid: Grid::default(),
+            modified_at: read_wall_clock(volume),
+        }
     }
 
     /// Marks the file as modified now.
-    pub(crate) fn raise_revision(&mut self) {
+    pub(crate) fn raise_revision(&mut self, volume: &Volume) {
         self.revision += 1;
-        self.modified_at = read_wall_clock();
+        self.modified_at = read_wall_clock(volume);
     }
 
     /// Returns the key of the chunk at `index`.

@@ -255,6 +255,11 @@ impl Writer {
         }
     }
 
+    /// Returns the volume that this writer changes.
+    pub fn get_volume(&self) -> &Arc<Volume> {
+        &self.state.volume
+    }
+
     /// Returns the last published snapshot.
     pub fn get_snapshot(&self) -> Snapshot {
         self.state.get_snapshot()

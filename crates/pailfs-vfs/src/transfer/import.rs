@@ -67,7 +67,7 @@ impl ImportSource {
         let mut files = Namespace::default();
         for file in &self.files {
             // A file's id is its index in `self.files`.
-            let empty_record = FileRecord::allocate(&mut files.next_file_id);
+            let empty_record = FileRecord::allocate(&mut files.next_file_id, writer.get_volume());
             let (record, hints) = file.describe_content(empty_record).await?;
             files.files.insert(file.name.clone(), record);
             files.hints.extend(hints.map(|hints| (record.id, hints)));

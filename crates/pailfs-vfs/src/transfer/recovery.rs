@@ -193,7 +193,7 @@ impl Recovery {
             let same_files = later.files.values().filter(|other| other.id == file.id);
             file.revision =
                 same_files.map(|other| other.revision).fold(file.revision, u64::max) + gap;
-            file.raise_revision();
+            file.raise_revision(&self.sessions.volume);
         }
         restored.next_file_id = restored.next_file_id.max(later.next_file_id);
         let omitted_files = std::mem::take(&mut restored.unlinked_files);

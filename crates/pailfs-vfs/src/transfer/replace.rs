@@ -143,7 +143,8 @@ pub(super) fn plan_files(
         let base = renamed.map(|(_, record)| record).or(published.files.get(name));
         let base = source.select_base(&file, &published, base);
         let base = base.filter(|base| base.grid == file.grid).copied();
-        let base = base.unwrap_or_else(|| FileRecord::allocate(&mut empty.next_file_id));
+        let base = base
+            .unwrap_or_else(|| FileRecord::allocate(&mut empty.next_file_id, current.get_volume()));
         let target = FileRecord { size: file.size, grid: file.grid, ..base };
         (name.clone(), FilePlan { source: file, target, base })
     };
@@ -191,7 +192,7 @@ impl<'a> Replacement<'a> {
             source.write_file(plan, current, &mut output).await?;
             let ChunkOutput { recorder, changed_bytes, is_changed, .. } = output;
             if is_changed || plan.target != plan.base {
-                plan.target.raise_revision();
+                plan.target.raise_revision(writer.get_volume());
             }
             let hints = files.hints.get(&plan.source.id);
             let hints = hints.map(|hints| (plan.target.id, recorder.update_written_hint(hints)));

@@ -171,7 +171,7 @@ impl WritableFile {
         let writer = &self.directory.writer;
         writer.begin_change()?;
         change.await.map_err(|error| writer.fail(error))?;
-        self.with_state(|file| file.record.raise_revision());
+        self.with_state(|file| file.record.raise_revision(writer.get_volume()));
         Ok(())
     }
 
@@ -192,7 +192,7 @@ impl WritableFile {
         self.with_state(|file| {
             file.insert_chunk(index, slot.get_chunk());
             file.record.size = size.max(end);
-            file.record.raise_revision();
+            file.record.raise_revision(self.directory.writer.get_volume());
         });
         Some(slot)
     }

@@ -140,7 +140,8 @@ impl WritableDirectory {
         if state.names.len() >= MAX_FILE_COUNT {
             return Err(Error::TooManyFiles);
         }
-        let file = FileState::new(FileRecord::allocate(&mut state.next_file_id));
+        let file =
+            FileState::new(FileRecord::allocate(&mut state.next_file_id, self.writer.get_volume()));
         let id = file.record.id;
         let handle = WritableFile::new(self.clone(), id, file.write_lock.clone());
         state.files.insert(id, file);
@@ -156,7 +157,7 @@ impl WritableDirectory {
         let old_file = &state.files[&state.find_id(name)?];
         let older_id = old_file.replaced_id.filter(|_| old_file.closed_record.size == 0);
         let replaced_id = older_id.or(Some(old_file.record.id));
-        let record = FileRecord::allocate(&mut state.next_file_id);
+        let record = FileRecord::allocate(&mut state.next_file_id, self.writer.get_volume());
         let file = FileState { replaced_id, ..FileState::new(record) };
         let handle = WritableFile::new(self.clone(), record.id, file.write_lock.clone());
         state.files.insert(record.id, file);
