@@ -163,7 +163,7 @@ impl Error {
     /// Converts the store's refusal of a reader's first lease to [`Error::LeaseRejected`].
     pub(crate) fn describe_lease_rejection(self) -> Self {
         match self {
-            Self::Store(StoreError::Rejected(cause)) => Self::LeaseRejected(cause),
+            Self::Store(StoreError::Rejected(cause)) => Self::LeaseRejected(cause.to_string()),
             _ => self,
         }
     }

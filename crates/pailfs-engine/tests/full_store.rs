@@ -7,17 +7,16 @@ use std::time::Duration;
 
 use common::MemoryBackend;
 use pailfs_engine::{Options, Reader, Writer};
+use pailfs_store::FailureKind;
 use tokio::time::sleep;
-
-const QUOTA_ERROR: &str = "HTTP 403 QuotaExceeded";
 
 /// Returns a reader whose lease the store has then refused with `cause` for 10 minutes.
 async fn open_reader_with_second_refusal(
     backend: &Arc<MemoryBackend>,
-    cause: &'static str,
+    cause: FailureKind,
 ) -> Reader {
     drop(Writer::open(&backend.connect_with_options(Options::default())).await.expect("it opens"));
-    *backend.lease_refusal.lock() = Some(QUOTA_ERROR);
+    *backend.lease_refusal.lock() = Some(FailureKind::OutOfSpace);
     let reader =
         Reader::open(&backend.connect_with_options(Options::default())).await.expect("it opens");
     *backend.get_delay.lock() = Duration::from_millis(100);
@@ -34,7 +33,7 @@ async fn open_reader_with_second_refusal(
 #[tokio::test(start_paused = true)]
 async fn superseded_snapshot_lasts_as_long_as_the_stored_lease() {
     let backend = Arc::<MemoryBackend>::default();
-    let reader = open_reader_with_second_refusal(&backend, QUOTA_ERROR).await;
+    let reader = open_reader_with_second_refusal(&backend, FailureKind::OutOfSpace).await;
     let snapshot = reader.get_head().snapshot;
     drop(Writer::open(&backend.connect_with_options(Options::default())).await.unwrap());
     sleep(Duration::from_secs(15)).await;
@@ -46,6 +45,6 @@ async fn superseded_snapshot_lasts_as_long_as_the_stored_lease() {
 #[tokio::test(start_paused = true)]
 async fn refusal_with_another_cause_grants_no_provisional_term() {
     let backend = Arc::<MemoryBackend>::default();
-    let reader = open_reader_with_second_refusal(&backend, "HTTP 403 AccessDenied").await;
+    let reader = open_reader_with_second_refusal(&backend, FailureKind::AccessDenied).await;
     assert!(reader.get_head().snapshot.get_lease_id().is_some());
 }

@@ -86,7 +86,7 @@ impl BlobLister {
             ));
         }
         parse_page(url, &body).map_err(|cause| {
-            StoreError::Unreachable(format!("invalid listing of {url}/{prefix}: {cause}"))
+            StoreError::Unreachable(format!("invalid listing of {url}/{prefix}: {cause}").into())
         })
     }
 }

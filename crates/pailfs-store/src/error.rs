@@ -1,4 +1,8 @@
-//! Store errors, grouped by what the caller can do about them.
+//! Store errors, grouped by what the caller can do about them. No decision depends on a message.
+
+use std::{fmt, io};
+
+use rustix::io::Errno;
 
 /// The result of a store request.
 pub type Result<T> = std::result::Result<T, StoreError>;
@@ -20,13 +24,13 @@ pub enum StoreError {
     PreconditionFailed(String),
     /// The store is reachable and asks for a lower request rate. Transient.
     #[error("the store is throttling requests: {0}")]
-    Throttled(String),
+    Throttled(Failure),
     /// No answer, or a server error. Transient.
     #[error("the store is unreachable: {0}")]
-    Unreachable(String),
+    Unreachable(Failure),
     /// The store refused the request: credentials, permissions, region or bucket.
     #[error("{0}")]
-    Rejected(String),
+    Rejected(Failure),
     /// The URL or the environment is invalid.
     #[error("{0}")]
     InvalidConfiguration(String),
@@ -35,50 +39,128 @@ pub enum StoreError {
     Unsupported(String),
 }
 
-/// Ends the message of a reply that a proxy sends both to limit the rate and for a store that is down.
-pub(crate) const AMBIGUOUS_REPLY_SUFFIX: &str = ", or is down behind a proxy";
+/// The details of a request that got no definite answer. A string converts to one without a kind.
+#[derive(Debug, Clone)]
+pub struct Failure {
+    /// The description for users.
+    pub message: String,
+    /// What the backend knows about the cause, beyond the variant of [`StoreError`].
+    pub kind: Option<FailureKind>,
+}
 
-/// Ends the message of a refusal that every repeat of the request would get too.
-pub(crate) const PERMANENT_REFUSAL_SUFFIX: &str = "; a retry cannot succeed";
+/// A cause that callers treat differently from the other errors of the same variant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FailureKind {
+    /// The store has throttled only the writes of one key, and has capacity for others.
+    KeyWriteRate,
+    /// A concurrent request on the same key has interfered.
+    Conflict,
+    /// A proxy sends this reply both to limit the rate and for a store that is down.
+    AmbiguousProxyReply,
+    /// The refusal is due to the request or its object, so every repeat would get it too.
+    PermanentRefusal,
+    /// The credentials are wrong or lack a permission. Without the permission to list, S3 also
+    /// gives this reply for a key that does not exist.
+    AccessDenied,
+    /// The store lacks space, or a quota of bytes or objects is exhausted.
+    OutOfSpace,
+    /// This process lacks descriptors or memory for the request, which says nothing about the store.
+    LocalResources,
+}
 
-/// Ends the message of a throttling reply that names the write rate of its key.
-const KEY_REFUSAL_SUFFIX: &str = ", which admits one write a second";
+impl Failure {
+    /// Creates a failure whose cause is `kind`.
+    pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
+        Self { message: message.into(), kind: Some(kind) }
+    }
+}
+
+impl FailureKind {
+    /// Returns the kind of an error of a system call, if it has one.
+    pub(crate) fn from_io_error(error: &io::Error) -> Option<Self> {
+        match Errno::from_io_error(error)? {
+            Errno::NOSPC | Errno::DQUOT => Some(Self::OutOfSpace),
+            Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS => {
+                Some(Self::LocalResources)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl<T: Into<String>> From<T> for Failure {
+    fn from(message: T) -> Self {
+        Self { message: message.into(), kind: None }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let explanation = match self.kind {
+            Some(FailureKind::KeyWriteRate) => ", which admits one write a second",
+            Some(FailureKind::AmbiguousProxyReply) => ", or is down behind a proxy",
+            Some(FailureKind::PermanentRefusal) => "; a retry cannot succeed",
+            _ => "",
+        };
+        write!(formatter, "{}{explanation}", self.message)
+    }
+}
 
 impl StoreError {
     /// Returns the error for a `reply` that refuses a write because its key has just been written.
     pub fn from_key_refusal(reply: &str) -> Self {
-        Self::Throttled(format!("{reply}{KEY_REFUSAL_SUFFIX}"))
+        Self::Throttled(Failure::new(FailureKind::KeyWriteRate, reply))
+    }
+
+    /// Returns the kind of the error's [`Failure`], if it has one.
+    pub fn get_failure_kind(&self) -> Option<FailureKind> {
+        match self {
+            Self::Throttled(failure) | Self::Unreachable(failure) | Self::Rejected(failure) => {
+                failure.kind
+            }
+            _ => None,
+        }
     }
 
     /// Whether the store has throttled only the writes of one key, and has capacity for others.
     pub fn is_key_refusal(&self) -> bool {
-        matches!(self, Self::Throttled(cause) if cause.ends_with(KEY_REFUSAL_SUFFIX))
+        self.get_failure_kind() == Some(FailureKind::KeyWriteRate)
     }
 
     /// Whether the refusal is due to the request or its object, and not to the credentials.
-    pub(crate) fn is_permanent_refusal(&self) -> bool {
-        matches!(self, Self::Rejected(cause) if cause.ends_with(PERMANENT_REFUSAL_SUFFIX))
+    pub fn is_permanent_refusal(&self) -> bool {
+        self.get_failure_kind() == Some(FailureKind::PermanentRefusal)
+    }
+
+    /// See [`FailureKind::AccessDenied`].
+    pub fn is_access_denied(&self) -> bool {
+        self.get_failure_kind() == Some(FailureKind::AccessDenied)
     }
 
     /// Whether the error counts as throttling, but can also mean an outage, and so is not waited for
     /// as long.
     pub fn is_ambiguous_throttling(&self) -> bool {
-        matches!(self, Self::Throttled(cause) if cause.ends_with(AMBIGUOUS_REPLY_SUFFIX))
+        self.get_failure_kind() == Some(FailureKind::AmbiguousProxyReply)
     }
 
     /// Whether the store has named a lack of space, or a quota, as the cause.
     pub fn is_out_of_space(&self) -> bool {
-        let markers = ["QuotaExceeded for ", "HTTP 507 ", "(os error 28)", "(os error 122)"];
-        markers.iter().any(|marker| self.to_string().contains(marker))
+        self.get_failure_kind() == Some(FailureKind::OutOfSpace)
+    }
+
+    /// Whether the request was sent, and the store or the path to it has failed for no stated reason.
+    /// Only such an error is evidence of an outage.
+    pub fn is_outage_evidence(&self) -> bool {
+        matches!(self, Self::Unreachable(Failure { kind: None, .. }))
     }
 
     /// Whether a write can have failed for lack of space.
     pub fn may_mean_full_store(&self) -> bool {
-        self.is_out_of_space() || matches!(self, Self::Unreachable(_))
+        self.is_out_of_space() || self.is_outage_evidence()
     }
 
     /// Whether the store processed the request, so that a repeat would get the same answer.
-    pub(crate) fn is_definite(&self) -> bool {
+    pub fn is_definite(&self) -> bool {
         !matches!(self, Self::Throttled(_) | Self::Unreachable(_) | Self::Rejected(_))
     }
 }

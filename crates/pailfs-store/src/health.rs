@@ -54,12 +54,12 @@ struct State {
     is_outage_logged: bool,
     is_throttling: bool,
     is_read_rejected: bool,
-    last_error: Option<String>,
+    last_error: Option<StoreError>,
     /// The moving averages of reads and of writes.
     latencies: [Option<Duration>; 2],
     /// When the store last processed a write.
     written_at: Option<Instant>,
-    last_write_error: Option<String>,
+    last_write_error: Option<StoreError>,
     retrying_writes: Vec<Weak<RetryingWrite>>,
 }
 
@@ -67,7 +67,7 @@ struct State {
 pub(crate) struct RetryingWrite {
     started_at: Instant,
     is_control: bool,
-    pub last_error: Mutex<String>,
+    pub last_error: Mutex<Option<StoreError>>,
 }
 
 impl Health {
@@ -88,7 +88,7 @@ impl Health {
     ) {
         let mut state = self.0.lock();
         state.is_throttling = matches!(error, Some(StoreError::Throttled(_)));
-        state.last_error = error.filter(|error| !error.is_definite()).map(ToString::to_string);
+        state.last_error = error.filter(|error| !error.is_definite()).cloned();
         if is_write {
             state.last_write_error = state.last_error.clone();
             if state.last_write_error.is_none() {
@@ -127,7 +127,7 @@ impl Health {
     pub fn record_overload_timeout(&self, is_write: bool, error: &StoreError) {
         let mut state = self.0.lock();
         state.metrics.throttled_requests += 1;
-        (state.is_throttling, state.last_error) = (true, Some(error.to_string()));
+        (state.is_throttling, state.last_error) = (true, Some(error.clone()));
         if is_write {
             state.last_write_error = state.last_error.clone();
         }
@@ -145,7 +145,7 @@ impl Health {
         self.0.lock().answer_count
     }
 
-    pub fn find_outage(&self, min_duration: Duration) -> Option<String> {
+    pub fn find_outage(&self, min_duration: Duration) -> Option<StoreError> {
         let state = self.0.lock();
         if state.consecutive_failures > 0 && state.answered_at?.elapsed() > min_duration {
             return state.last_error.clone();
@@ -156,7 +156,7 @@ impl Health {
             let progressed_at = state.written_at.filter(|_| !write.is_control);
             let failing_since =
                 progressed_at.map_or(write.started_at, |time| time.max(write.started_at));
-            (failing_since.elapsed() > min_duration).then(|| write.last_error.lock().clone())
+            (failing_since.elapsed() > min_duration).then(|| write.last_error.lock().clone())?
         })
     }
 
@@ -178,11 +178,11 @@ impl Health {
     }
 
     pub fn get_last_error(&self) -> Option<String> {
-        self.0.lock().last_error.clone()
+        self.0.lock().last_error.as_ref().map(ToString::to_string)
     }
 
     pub fn get_last_write_error(&self) -> Option<String> {
-        self.0.lock().last_write_error.clone()
+        self.0.lock().last_write_error.as_ref().map(ToString::to_string)
     }
 
     /// Adds a sample to the moving average. Outliers are clamped, so that a stall does not

@@ -40,7 +40,7 @@ mod window;
 pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo};
 pub use conditional::PutOutcome;
 pub use connection::{AccessIdentity, StoreConnection};
-pub use error::{Result, StoreError};
+pub use error::{Failure, FailureKind, Result, StoreError};
 pub use health::StoreMetrics;
 pub use histogram::{LATENCY_BOUNDS_SECONDS, LatencyCounts, LatencyHistogram};
 pub use platform::{HostTime, Platform, SystemPlatform};

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::remote::body::delay_request_body;
-use crate::{Condition, ETag, Object, Result, RetryPolicy, Store, StoreError};
+use crate::{Condition, ETag, FailureKind, Object, Result, RetryPolicy, Store, StoreError};
 
 /// Holds short-lived objects only. One that outlives its process can be deleted.
 pub const PROBE_PREFIX: &str = "probes/";
@@ -332,7 +332,7 @@ impl Store {
         let send = || async {
             let result = self.send_put(key, body.clone(), condition).await;
             // S3 answers 409 to racers that have overlapped, which needs no spaced race.
-            if matches!(&result, Err(StoreError::Throttled(cause)) if !cause.starts_with("HTTP 409 "))
+            if matches!(&result, Err(StoreError::Throttled(failure)) if failure.kind != Some(FailureKind::Conflict))
             {
                 throttling.cancel();
             }

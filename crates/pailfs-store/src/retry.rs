@@ -162,7 +162,8 @@ impl Executor {
             if call.is_write {
                 let register =
                     || self.health.register_retrying_write(started_at, !progress.is_data);
-                *retrying_write.get_or_insert_with(register).last_error.lock() = error.to_string();
+                *retrying_write.get_or_insert_with(register).last_error.lock() =
+                    Some(error.clone());
             }
             if progress.max_offset.load(Relaxed) > max_offset {
                 elapsed = if is_timeout { attempt_timeout } else { Duration::ZERO };
@@ -282,7 +283,9 @@ impl Executor {
             sleep(interval).await;
             if !self.is_reachable() {
                 let cause = self.health.get_last_error().unwrap_or_default();
-                return StoreError::Unreachable(format!("earlier requests are failing ({cause})"));
+                return StoreError::Unreachable(
+                    format!("earlier requests are failing ({cause})").into(),
+                );
             }
             if let Some(error) = self.get_adaptive_limit(call).find_total_throttling(interval) {
                 return error;
@@ -316,7 +319,7 @@ impl Executor {
         let Outcome { reply, was_paused } = attempt.run(send).await;
         let (now, is_timeout) = (self.platform.get_time(), reply.is_none());
         let result = reply.unwrap_or_else(|| {
-            let cause = format!("no reply within {timeout:.1?}");
+            let cause = format!("no reply within {timeout:.1?}").into();
             // If other requests were answered meanwhile, the store is overloaded and not down.
             Err(if progress.is_data && self.health.count_answers() != answer_count {
                 StoreError::Throttled(cause)
@@ -460,7 +463,10 @@ mod tests {
             for second in 0..30 {
                 executor.execute(write, || ready(Ok(()))).await.unwrap();
                 let outage = executor.health.find_outage(Duration::from_secs(15));
-                assert_eq!(outage.is_some_and(|cause| cause.contains("manifest")), second > 15);
+                assert_eq!(
+                    outage.is_some_and(|error| error.to_string().contains("manifest")),
+                    second > 15
+                );
                 sleep(Duration::from_secs(1)).await;
             }
         };
@@ -484,6 +490,6 @@ mod tests {
             }
         };
         select(pin!(executor.execute(write, pending::<Result<()>>)), pin!(check_each_second)).await;
-        assert_eq!(executor.health.find_outage(min_duration), None);
+        assert!(executor.health.find_outage(min_duration).is_none());
     }
 }

@@ -136,7 +136,7 @@ impl Store {
     pub async fn wait_until_full(&self) -> StoreError {
         loop {
             tokio::time::sleep(FULL_STORE_TIMEOUT).await;
-            let error = self.find_outage(FULL_STORE_TIMEOUT).map(StoreError::Rejected);
+            let error = self.executor.health.find_outage(FULL_STORE_TIMEOUT);
             if let Some(error) = error.filter(StoreError::is_out_of_space) {
                 return error;
             }
@@ -182,7 +182,7 @@ impl Store {
 
     /// Returns the last error if all requests, or all writes, have been failing for `min_duration`.
     pub fn find_outage(&self, min_duration: Duration) -> Option<String> {
-        self.executor.health.find_outage(min_duration)
+        self.executor.health.find_outage(min_duration).map(|error| error.to_string())
     }
 
     /// Returns whether a running control request has received a part of its body within `interval`.

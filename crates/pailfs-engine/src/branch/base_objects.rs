@@ -62,10 +62,14 @@ impl Volume {
             .get(&base.pin_key)
             .await
         {
-            Err(StoreError::Rejected(cause)) => Err(StoreError::Rejected(format!(
-                "this branch shares the objects of {}, and needs the right to read them: {cause}",
-                self.format_url(&base.prefix)
-            ))),
+            Err(StoreError::Rejected(mut failure)) => {
+                failure.message = format!(
+                    "this branch shares the objects of {}, and needs the right to read them: {}",
+                    self.format_url(&base.prefix),
+                    failure.message
+                );
+                Err(StoreError::Rejected(failure))
+            }
             // The reads of data wait through an outage, and report a missing object.
             _ => Ok(()),
         };

@@ -342,7 +342,7 @@ impl Reader {
                 }
                 error if waited > volume.options.sync_timeout => {
                     let cause = volume.store.get_last_error().unwrap_or_default();
-                    return Err(error.unwrap_or(StoreError::Throttled(cause)).into());
+                    return Err(error.unwrap_or(StoreError::Throttled(cause.into())).into());
                 }
                 _ => {}
             }

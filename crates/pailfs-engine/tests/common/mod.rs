@@ -47,7 +47,7 @@ pub struct MemoryBackend {
     pub is_throttling_gets: AtomicBool,
     pub has_empty_first_page: AtomicBool,
     /// The text of the error for each PUT of a lease.
-    pub lease_refusal: Mutex<Option<&'static str>>,
+    pub lease_refusal: Mutex<Option<pailfs_store::FailureKind>>,
 }
 
 impl MemoryBackend {
@@ -92,8 +92,8 @@ impl Backend for MemoryBackend {
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
-        if let Some(cause) = self.lease_refusal.lock().filter(|_| key.starts_with("leases/")) {
-            return Err(StoreError::Rejected(format!("{cause} for {key}")));
+        if let Some(kind) = self.lease_refusal.lock().filter(|_| key.starts_with("leases/")) {
+            return Err(StoreError::Rejected(pailfs_store::Failure::new(kind, key)));
         }
         let (objects, key, condition) = (self.objects.clone(), key.to_owned(), condition.clone());
         let delay =

@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::url::parse_key;
 use crate::{
-    AccessIdentity, Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Result,
-    StoreConnection, StoreError, VolumeUrl,
+    AccessIdentity, Backend, Condition, ETag, Failure, FailureKind, ListCursor, ListPage, Object,
+    ObjectInfo, Result, StoreConnection, StoreError, VolumeUrl,
 };
 
 /// Separates the directories that a listing has still to read. No file name contains it.
@@ -46,13 +46,16 @@ impl DirectoryBackend {
         let result = tokio::task::spawn_blocking(move || operation(&root, &owned_key)).await;
         result.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
             let message = format!("cannot access {}/{key}: {error}", self.url);
+            let failure = Failure { message, kind: FailureKind::from_io_error(&error) };
             match error.kind() {
                 ErrorKind::UnexpectedEof => StoreError::InvalidRange(key.into()),
-                ErrorKind::PermissionDenied
-                | ErrorKind::ReadOnlyFilesystem
+                ErrorKind::PermissionDenied => {
+                    StoreError::Rejected(Failure::new(FailureKind::AccessDenied, failure.message))
+                }
+                ErrorKind::ReadOnlyFilesystem
                 | ErrorKind::NotADirectory
-                | ErrorKind::AlreadyExists => StoreError::Rejected(message),
-                _ => StoreError::Unreachable(message),
+                | ErrorKind::AlreadyExists => StoreError::Rejected(failure),
+                _ => StoreError::Unreachable(failure),
             }
         })
     }

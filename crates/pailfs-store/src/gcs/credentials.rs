@@ -112,9 +112,11 @@ impl CredentialSource<AccessToken> for TokenSource {
         // A daemon that restarts retries `Rejected`, as it must while a metadata server restarts.
         result.map_err(|error| match (&self.origin, error) {
             (TokenOrigin::MetadataServer(_), TokenError::Unreachable(cause)) => {
-                StoreError::Rejected(format!("{MISSING_CREDENTIALS}: {cause}"))
+                StoreError::Rejected(format!("{MISSING_CREDENTIALS}: {cause}").into())
             }
-            (_, error) => StoreError::Rejected(format!("cannot load the credentials: {error}")),
+            (_, error) => {
+                StoreError::Rejected(format!("cannot load the credentials: {error}").into())
+            }
         })
     }
 

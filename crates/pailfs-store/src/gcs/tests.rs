@@ -183,11 +183,15 @@ async fn result_for_one_object_of_a_batch_is_classified() {
         ("429 Too Many Requests", "The object exceeded the rate limit", "Err(Throttled"),
         ("503 Service Unavailable", "Backend Error", "Err(Throttled"),
         ("500 Internal Server Error", "Backend Error", "Err(Unreachable"),
-        ("403 Forbidden", "No storage.objects.delete access", "Err(Rejected(\"access denied"),
+        (
+            "403 Forbidden",
+            "No storage.objects.delete access",
+            "Err(Rejected(Failure { message: \"access denied",
+        ),
         (
             "403 Forbidden",
             "It is subject to bucket's retention policy",
-            "Err(Rejected(\"the object",
+            "Err(Rejected(Failure { message: \"the object",
         ),
     ] {
         service.set_replies(STORE_HOST, &[(200, &format_batch_reply(1, status, message))]);

@@ -8,11 +8,13 @@ use std::error::Error;
 
 use object_store::RetryError;
 
-use crate::error::{AMBIGUOUS_REPLY_SUFFIX, PERMANENT_REFUSAL_SUFFIX};
-use crate::{StoreError, VolumeUrl};
+use crate::{Failure, FailureKind, StoreError, VolumeUrl};
 
 const THROTTLING_CODE_PARTS: [&str; 5] =
     ["SlowDown", "Throttl", "ServerBusy", "TooManyRequest", "RequestLimitExceeded"];
+/// MinIO sends these with status 503 while it lacks a quorum of its drives, at any request rate.
+const LOST_QUORUM_CODES: [&str; 3] =
+    ["SlowDownRead", "SlowDownWrite", "XMinioServerNotInitialized"];
 /// Parts of the messages with which R2 and Google Cloud Storage throttle the writes of one key. Both
 /// use the same status and code for their other limits.
 const KEY_REFUSAL_PARTS: [&str; 4] =
@@ -53,7 +55,12 @@ pub(crate) fn classify_error(
     if cause.starts_with("Received redirect") {
         return classify_status(url, key, 301, "PermanentRedirect");
     }
-    StoreError::Unreachable(format!("request for {url}/{key} to {endpoint} failed: {cause}"))
+    // Here, a lack of space is this machine's.
+    let kind = (chain.iter().filter_map(|error| error.downcast_ref()))
+        .find_map(FailureKind::from_io_error)
+        .map(|_| FailureKind::LocalResources);
+    let message = format!("request for {url}/{key} to {endpoint} failed: {cause}");
+    StoreError::Unreachable(Failure { message, kind })
 }
 
 fn classify_reply(url: &VolumeUrl, key: &str, status: u16, body: &str) -> StoreError {
@@ -65,7 +72,7 @@ fn detect_key_refusal(error: StoreError, status: u16, message: &str) -> StoreErr
         StoreError::Throttled(reply)
             if status == 429 && KEY_REFUSAL_PARTS.iter().any(|part| message.contains(part)) =>
         {
-            StoreError::from_key_refusal(&reply)
+            StoreError::from_key_refusal(&reply.message)
         }
         error => error,
     }
@@ -147,40 +154,48 @@ fn is_throttling(status: u16, code: &str) -> bool {
 
 pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
     let reply = format!("HTTP {status} {code} for {url}/{key}");
+    let refuse = |kind, cause: &str| {
+        StoreError::Rejected(Failure { message: format!("{cause} ({reply})"), kind })
+    };
     if let Some(cause) = find_permanent_cause(status, code) {
-        return StoreError::Rejected(format!("{cause} ({reply}){PERMANENT_REFUSAL_SUFFIX}"));
+        return refuse(Some(FailureKind::PermanentRefusal), cause);
     }
+    // With 429 or 503, a quota limits the request rate.
+    let is_full = status == 507 || code.ends_with("QuotaExceeded") && !matches!(status, 429 | 503);
+    let kind = is_full.then_some(FailureKind::OutOfSpace);
+    let describe_reply = |kind| Failure { message: reply.clone(), kind };
     match (status, code) {
         (_, "NoSuchBucket" | "ContainerNotFound") => {
-            StoreError::Rejected(format!("bucket {} does not exist ({reply})", url.bucket))
+            refuse(None, &format!("bucket {} does not exist", url.bucket))
         }
         (304, _) => StoreError::NotModified(key.into()),
         // A proxy's 404 says nothing about the key, and must not pass for a released lease.
         (_, "NoSuchKey" | "BlobNotFound") => StoreError::NotFound(key.into()),
         (412, _) | (409, "BlobAlreadyExists") => StoreError::PreconditionFailed(key.into()),
         (416, _) => StoreError::InvalidRange(key.into()),
-        (503, "") => StoreError::Throttled(reply + AMBIGUOUS_REPLY_SUFFIX),
+        (503, "") => StoreError::Throttled(describe_reply(Some(FailureKind::AmbiguousProxyReply))),
+        _ if LOST_QUORUM_CODES.contains(&code) => StoreError::Unreachable(describe_reply(None)),
         // 409 means that a concurrent request on the key interfered, not that a race was lost.
-        _ if status == 409 || is_throttling(status, code) => StoreError::Throttled(reply),
+        (409, _) => StoreError::Throttled(describe_reply(kind.or(Some(FailureKind::Conflict)))),
+        _ if is_throttling(status, code) => StoreError::Throttled(describe_reply(kind)),
         (501, _) => StoreError::Unsupported(format!("it does not implement a request ({reply})")),
-        (301, _) | (_, "AuthorizationHeaderMalformed") => StoreError::Rejected(format!(
-            "bucket {} is in another region; set AWS_REGION ({reply})",
-            url.bucket
-        )),
-        (_, "RequestTimeTooSkewed") => StoreError::Rejected(format!(
-            "the store rejects signatures made at the time in its own Date header ({reply})"
-        )),
+        (301, _) | (_, "AuthorizationHeaderMalformed") => {
+            refuse(None, &format!("bucket {} is in another region; set AWS_REGION", url.bucket))
+        }
+        (_, "RequestTimeTooSkewed") => {
+            refuse(None, "the store rejects signatures made at the time in its own Date header")
+        }
+        (400..500, _) if is_full => refuse(kind, "the store's quota is exhausted"),
         (401 | 403, _) | (_, "AccessDenied" | "ExpiredToken" | "InvalidToken") => {
-            StoreError::Rejected(format!(
-                "access denied: the credentials are wrong or lack permission ({reply})"
-            ))
+            let cause = "access denied: the credentials are wrong or lack permission";
+            refuse(Some(FailureKind::AccessDenied), cause)
         }
         (200 | 404 | 408 | 500.., _)
         | (_, "RequestTimeout" | "IncompleteBody" | "ClientDisconnect")
         | (_, "BadDigest" | "CrcMismatch" | "XAmzContentSHA256Mismatch") => {
-            StoreError::Unreachable(reply)
+            StoreError::Unreachable(describe_reply(kind))
         }
-        _ => StoreError::Rejected(format!("the store rejected a request ({reply})")),
+        _ => refuse(None, "the store rejected a request"),
     }
 }
 
@@ -285,6 +300,41 @@ mod tests {
         assert!(matches!(classify_result(503, "The server is busy."), StoreError::Throttled(_)));
         assert!(matches!(classify_result(500, "Internal Error"), StoreError::Unreachable(_)));
         assert!(classify_result(409, "The blob is immutable.").is_permanent_refusal());
+    }
+
+    #[test]
+    fn only_the_status_and_the_code_show_a_full_store() {
+        for (status, code, expected) in [
+            (400, "XMinioAdminBucketQuotaExceeded", true),
+            (403, "QuotaExceeded", true),
+            (507, "XMinioStorageFull", true),
+            (429, "RateQuotaExceeded", false),
+            (503, "RequestQuotaExceeded", false),
+            (403, "AccessDenied", false),
+        ] {
+            let url = "s3://b/v".parse().unwrap();
+            let error = classify_status(&url, "HTTP 507 (os error 28)", status, code);
+            assert_eq!(error.is_out_of_space(), expected, "{error}");
+            assert!(!error.is_outage_evidence(), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_lost_quorum_is_evidence_of_an_outage_and_a_rate_limit_is_not() {
+        for (code, expected) in [("SlowDownRead", true), ("SlowDown", false), ("", false)] {
+            let error = classify(503, &format!("<Code>{code}</Code>"));
+            assert_eq!(error.is_outage_evidence(), expected, "{error}");
+        }
+    }
+
+    #[test]
+    fn a_lack_of_local_resources_is_no_evidence_of_an_outage() {
+        use rustix::io::Errno;
+        for (errno, expected) in [(Errno::MFILE, false), (Errno::CONNREFUSED, true)] {
+            let error = std::io::Error::from(errno);
+            let error = classify_error("", &"s3://b/v".parse().unwrap(), "manifest", &error);
+            assert_eq!(error.is_outage_evidence(), expected, "{error}");
+        }
     }
 
     #[test]

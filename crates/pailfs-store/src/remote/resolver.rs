@@ -31,7 +31,10 @@ pub(super) struct Resolver {
 impl Resolver {
     pub async fn resolve_host(self, host: String) -> io::Result<std::vec::IntoIter<SocketAddr>> {
         let lookup = self.join_lookup(host).await;
-        let mut addresses = lookup.map_err(|error| io::Error::new(error.kind(), error))?;
+        let mut addresses = lookup.map_err(|error| match error.raw_os_error() {
+            Some(code) => io::Error::from_raw_os_error(code),
+            None => io::Error::new(error.kind(), error),
+        })?;
         self.order_addresses(&mut addresses);
         Ok(addresses.into_iter())
     }

@@ -87,7 +87,7 @@ async fn load_credentials(settings: &Settings) -> Result<Credentials> {
                 "missing credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
                  AWS_PROFILE: {cause}"
             )),
-            _ => StoreError::Rejected(format!("cannot load the credentials: {cause}")),
+            _ => StoreError::Rejected(format!("cannot load the credentials: {cause}").into()),
         }
     })
 }

@@ -67,12 +67,12 @@ pub(crate) async fn list_page(
             "NoSuchKey" => StoreError::Rejected(format!(
                 "the store interpreted ListObjectsV2 as GetObject: the endpoint {endpoint} must not \
                  include the bucket name"
-            )),
+            ).into()),
             code => classify_status(url, prefix, parts.status.as_u16(), code),
         });
     }
     let mut page = parse_page(url, &body).map_err(|cause| {
-        StoreError::Unreachable(format!("invalid listing of {url}/{prefix}: {cause}"))
+        StoreError::Unreachable(format!("invalid listing of {url}/{prefix}: {cause}").into())
     })?;
     if is_partial {
         page.objects.retain(|object| object.key.starts_with(prefix));

@@ -162,7 +162,7 @@ impl SigningService {
                     let error = StoreError::Rejected(format!(
                         "the bucket is in region {region}, which the endpoint does not serve; set \
                          AWS_REGION={region}, and that region's endpoint or none"
-                    ));
+                    ).into());
                     return Err(HttpError::new(HttpErrorKind::InvalidRequest, error));
                 }
                 correction = bucket_region.filter(|new| *new != region).map(Correction::Region);
@@ -215,10 +215,13 @@ impl SigningService {
         let (status, code) = (parts.status.as_u16(), parse_element(&body, "Code"));
         let error = match classify_status(&self.bucket_url, "?session", status, code) {
             // Such an error would be taken for the answer about the request's object.
-            error if error.is_definite() => StoreError::Rejected(format!(
-                "the store does not support CreateSession for {} (HTTP {status} {code})",
-                self.bucket_url
-            )),
+            error if error.is_definite() => StoreError::Rejected(
+                format!(
+                    "the store does not support CreateSession for {} (HTTP {status} {code})",
+                    self.bucket_url
+                )
+                .into(),
+            ),
             error => error,
         };
         Err(HttpError::new(HttpErrorKind::Request, error))

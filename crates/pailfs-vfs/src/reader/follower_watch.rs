@@ -224,7 +224,7 @@ impl FollowerWatch {
             }
             error if waited > sync_timeout => {
                 let cause = format!("the replica's follower has not caught up in {sync_timeout:?}");
-                Err(Error::Store(error.unwrap_or(StoreError::Throttled(cause))))
+                Err(Error::Store(error.unwrap_or(StoreError::Throttled(cause.into()))))
             }
             _ => Ok(()),
         }
