@@ -16,6 +16,9 @@ const MAX_PREFIX_BYTES: usize = 768;
 /// A last segment with one of these extensions names a database file, and not a volume.
 const FILE_EXTENSIONS: [&str; 4] = ["duckdb", "ddb", "db", "wal"];
 
+/// A parameter whose name contains one of these can hold a credential.
+const CREDENTIAL_WORDS: [&str; 7] = ["key", "secret", "token", "sig", "pass", "cred", "auth"];
+
 const SCHEMES: [(&str, Scheme); 4] =
     [("s3", Scheme::S3), ("gs", Scheme::Gcs), ("az", Scheme::Azure), ("file", Scheme::File)];
 
@@ -61,6 +64,22 @@ fn is_invisible(character: char) -> bool {
 
 fn is_valid_segment(segment: &str) -> bool {
     !matches!(segment, "" | "." | "..") && !segment.contains(|c: char| c.is_ascii_control())
+}
+
+/// Whether `prefix` has a parameter such as httpfs's `?s3_secret_access_key=`, a signed URL's `&sig=` or a
+/// connection string's `;AccountKey=`. A URL is logged, and is an argument of the daemon.
+fn has_credential(prefix: &str) -> bool {
+    let mut parameters = prefix.split(['?', '&', ';', '#']).skip(1);
+    parameters.any(|parameter| {
+        let name = parameter.split_once('=').map_or("", |parts| parts.0).to_ascii_lowercase();
+        !name.contains('/') && CREDENTIAL_WORDS.iter().any(|word| name.contains(word))
+    })
+}
+
+/// Whether Azure stores `key` under another name: it removes a segment's final periods, and reads a
+/// backslash as a slash.
+pub fn is_renamed_by_azure(key: &str) -> bool {
+    key.contains('\\') || key.split('/').any(|segment| segment.ends_with('.'))
 }
 
 impl VolumeUrl {
@@ -150,6 +169,18 @@ impl FromStr for VolumeUrl {
                 "the prefix has a control character, or an empty, '.' or '..' segment",
             ));
         }
+        if has_credential(prefix) {
+            return Err(invalid(
+                "it has a parameter for a credential; set that with a variable such as \
+                 AWS_SECRET_ACCESS_KEY, a profile or a DuckDB secret",
+            ));
+        }
+        if scheme == Scheme::Azure && is_renamed_by_azure(prefix) {
+            return Err(invalid(
+                "Azure removes a segment's final '.', and reads a backslash as '/', so the prefix \
+                 would select another volume",
+            ));
+        }
         if prefix.len() > MAX_PREFIX_BYTES {
             return Err(invalid(&format!("the prefix is longer than {MAX_PREFIX_BYTES} bytes")));
         }
@@ -212,6 +243,32 @@ mod tests {
         for text in ["s3://b.db", "s3://b/duckdb", "s3://b/sales.db/v", "s3://b/v1.2"] {
             assert!(check(text).is_ok(), "{text}");
         }
+    }
+
+    #[test]
+    fn rejects_a_credential_without_quoting_it() {
+        for parameters in [
+            "?s3_access_key_id=a&s3_secret_access_key=VALUE",
+            "?region=x&X-Amz-Signature=VALUE/x",
+            "?sv=2019&sig=VALUE",
+            ";AccountKey=VALUE==",
+            "#token=VALUE",
+        ] {
+            let error = format!("s3://b/v{parameters}").parse::<VolumeUrl>().unwrap_err().0;
+            assert!(error.contains("credential") && !error.contains("VALUE"), "{error}");
+        }
+        for text in ["s3://b/key=1/token=2", "s3://b/v?region=x", "s3://b/r&d keys/year=2026"] {
+            assert!(text.parse::<VolumeUrl>().is_ok(), "{text}");
+        }
+    }
+
+    #[test]
+    fn rejects_the_names_that_azure_merges() {
+        for prefix in ["tenants/acme-inc.", "tenants/acme.../", "tenants./acme", "tenants\\acme"] {
+            assert!(format!("az://c/{prefix}").parse::<VolumeUrl>().is_err(), "{prefix}");
+            assert!(format!("s3://b/{prefix}").parse::<VolumeUrl>().is_ok(), "{prefix}");
+        }
+        assert!("az://c/.tenants/acme.inc".parse::<VolumeUrl>().is_ok());
     }
 
     #[test]
