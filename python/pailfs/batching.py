@@ -1,7 +1,7 @@
 """Decides whether the statements of an `executemany` may share a transaction on a private cursor.
 
-They may if no value depends on the transaction, as `now()` does, or on the connection, as a
-temporary table does, and if nothing remains of an attempt that is rolled back, as a call of
+They may if no value or check depends on the transaction, as `now()` does, or on the connection, as a
+temporary table or a variable does, and if nothing remains of an attempt that is rolled back, as a call of
 `nextval` does. In doubt, each statement commits alone.
 
 Queries here use relations, because another thread can replace the result of `execute`.
@@ -17,7 +17,7 @@ _QUOTED_NAME = r'"(?:[^"]|"")+"'
 _NAME = rf"(?:\w+|{_QUOTED_NAME})"
 _STATEMENT_PATTERN = re.compile(
     rf"\s*(?:insert\s+(?:or\s+\w+\s+)?into|update|delete\s+from)\s+"
-    rf"(?:{_NAME}\s*\.\s*)*(?P<table>{_NAME})(?P<rest>.*)",
+    rf"(?:(?P<qualifier>{_NAME})\s*\.\s*)*(?P<table>{_NAME})(?P<rest>.*)",
     re.IGNORECASE | re.DOTALL,
 )
 # The three forms of string literal, and a quoted name.
@@ -27,9 +27,9 @@ _QUOTED_PATTERN = re.compile(
 )
 # These functions need no parentheses, and their names can be quoted.
 _CLOCK_FUNCTION = r"current_(?:date|time|timestamp)|localtime|localtimestamp"
-# A type or an alias before a parenthesis, and the FROM of a comparison.
+# A type or an alias before a parenthesis, the FROM of a comparison, and a named parameter.
 _PLAIN_SYNTAX_PATTERN = re.compile(
-    r"(?:::\s*|\bas\s+)\w+(?=\s*\()|\bdistinct\s+from\b", re.IGNORECASE
+    r"(?:::\s*|\bas\s+)\w+(?=\s*\()|\bdistinct\s+from\b|(?<![\w$])\$\w+", re.IGNORECASE
 )
 _KEYWORD_BEFORE_PARENTHESIS = (
     "values|in|and|or|not|where|conflict|cast|try_cast|set|case|when|then|else|between|i?like|row"
@@ -41,14 +41,30 @@ _EXPRESSION_PATTERN = re.compile(
     rf"|\b(?:{_CLOCK_FUNCTION}|select|from|table|using|returning)\b",
     re.IGNORECASE,
 )
-# Has a NULL for each trigger, and for each temporary object that the statement can refer to.
+_CALL_PATTERN = re.compile(rf"({_NAME})\s*\(")
+_CLOCK_FUNCTION_PATTERN = re.compile(rf"\b(?:{_CLOCK_FUNCTION})\b", re.IGNORECASE)
+# The defaults, generated columns and checks of each table that the statement's name can select.
+# Has a NULL for each trigger and each temporary object that can apply, and if no table matches.
 _HIDDEN_EXPRESSIONS_QUERY = """
-    SELECT if(database_name = 'temp', NULL, column_default) FROM duckdb_columns()
-        WHERE lower(table_name) = lower({table})
-        AND (column_default IS NOT NULL OR database_name = 'temp')
-    UNION ALL SELECT NULL FROM duckdb_types()
-        WHERE database_name = 'temp' AND NOT internal AND contains(lower({rest}), lower(type_name))
+    WITH table_columns AS (
+        FROM duckdb_columns() WHERE lower(table_name) = lower({table}) AND CASE
+            WHEN {qualifier} = '' THEN in_search_path(database_name, schema_name)
+            ELSE lower({qualifier}) IN (lower(database_name), lower(schema_name)) END
+    ), expressions AS (
+        SELECT column_default AS text FROM table_columns WHERE column_default IS NOT NULL
+        UNION ALL SELECT expression FROM duckdb_constraints()
+            WHERE expression IS NOT NULL AND table_oid IN (SELECT table_oid FROM table_columns)
+    )
+    FROM expressions
+    UNION ALL SELECT NULL FROM table_columns HAVING coalesce(bool_or(database_name = 'temp'), true)
+    UNION ALL SELECT NULL FROM duckdb_types(), (FROM expressions UNION ALL SELECT {rest})
+        WHERE database_name = 'temp' AND NOT internal AND contains(lower(text), lower(type_name))
     UNION ALL SELECT NULL FROM duckdb_triggers()"""
+# A macro, which can be temporary and can hide a built-in function, has no stability.
+_UNSTABLE_FUNCTIONS_QUERY = """
+    SELECT 1 FROM duckdb_functions()
+    WHERE lower(function_name) IN ({names}) AND stability IS DISTINCT FROM 'CONSISTENT'
+        AND function_type IN ('scalar', 'macro')"""
 # `schema` follows from `search_path`.
 _SETTINGS_QUERY = "SELECT name, value FROM duckdb_settings() WHERE name != 'schema'"
 # DuckDB rounds a size when it shows it, so its copy can be slightly smaller. No size changes a row.
@@ -65,13 +81,15 @@ def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) 
     transaction_ids = [connection.sql("SELECT txid_current()").fetchall() for _ in range(2)]
     if transaction_ids[0] == transaction_ids[1]:
         return False
-    table = match["table"].removeprefix('"').removesuffix('"').replace('""', '"')
-    expressions = connection.sql(
+    rows = connection.sql(
         _HIDDEN_EXPRESSIONS_QUERY.format(
-            table=quote_string(table), rest=quote_string(match["rest"])
+            table=quote_string(_unquote_name(match["table"])),
+            qualifier=quote_string(_unquote_name(match["qualifier"] or "")),
+            rest=quote_string(match["rest"]),
         )
     ).fetchall()
-    return not any(text is None or _has_expression(text) for (text,) in expressions)
+    expressions = [text for (text,) in rows]
+    return None not in expressions and _are_deterministic(connection, expressions)
 
 
 def try_copy_settings(source: duckdb.DuckDBPyConnection, target: duckdb.DuckDBPyConnection) -> bool:
@@ -93,6 +111,24 @@ def try_copy_settings(source: duckdb.DuckDBPyConnection, target: duckdb.DuckDBPy
 
 def _fetch_settings(connection: duckdb.DuckDBPyConnection) -> set[tuple[str, str | None]]:
     return set(connection.sql(_SETTINGS_QUERY).fetchall())
+
+
+def _unquote_name(name: str) -> str:
+    return name.removeprefix('"').removesuffix('"').replace('""', '"')
+
+
+def _are_deterministic(connection: duckdb.DuckDBPyConnection, expressions: list[str]) -> bool:
+    """Returns whether the values of a table's `expressions` depend only on the row and settings."""
+    text = " ".join(map(_remove_literals, filter(_has_expression, expressions)))
+    if _CLOCK_FUNCTION_PATTERN.search(text):
+        return False
+    names = {quote_string(_unquote_name(name).lower()) for name in _CALL_PATTERN.findall(text)}
+    query = _UNSTABLE_FUNCTIONS_QUERY.format(names=", ".join(names))
+    return not names or not connection.sql(query).fetchall()
+
+
+def _remove_literals(text: str) -> str:
+    return _QUOTED_PATTERN.sub(lambda match: match[0] if match[0][0] == '"' else " 0 ", text)
 
 
 def _has_expression(text: str) -> bool:

@@ -79,6 +79,25 @@ def run_case(connection, setup, query, parameters, probe):
             [("a",), ("a",)],
             "SELECT count(DISTINCT value) FROM t",
         ),
+        (
+            "SET VARIABLE tenant = 1; CREATE TABLE t (id INT CHECK (id = getvariable('tenant')))",
+            "INSERT INTO t VALUES (?)",
+            [(1,), (2,)],
+            "FROM t",
+        ),
+        (
+            "CREATE TABLE t (id INT CHECK (abs(id) < 5)); CREATE TEMP MACRO abs(x) AS x * 3",
+            "INSERT INTO t VALUES (?)",
+            [(1,), (2,)],
+            "FROM t",
+        ),
+        (
+            "CREATE MACRO \"get id\"() AS getvariable('id'); SET VARIABLE id = 7; CREATE SCHEMA s;"
+            'CREATE TABLE s.t (id INT, other_id INT CHECK (other_id = "get id"()))',
+            "INSERT INTO S.t VALUES (?, ?)",
+            [(1, 7), (2, 8)],
+            "FROM s.t",
+        ),
     ],
     ids=[
         "plain",
@@ -94,6 +113,9 @@ def run_case(connection, setup, query, parameters, probe):
         "session setting",
         "temporary type",
         "function between literals",
+        "check on a variable",
+        "check with a temporary macro",
+        "check with a stored macro",
     ],
 )
 def test_outcome_is_that_of_a_local_database(open_writer, setup, query, parameters, probe):
@@ -139,6 +161,14 @@ def test_failed_batch_rolls_back_no_statement_of_another_thread(open_writer):
         ("(id INT, name TEXT)", "VALUES (?, ? || ' sent from depot (north); -- it''s late');"),
         ("(id INT, name TEXT CHECK (length(name) > 0))", "VALUES (?, ?)"),
         ("(id INT, name TEXT, note TEXT DEFAULT 'from depot')", "(id, name) VALUES (?, ?)"),
+        (
+            "(id INT, name TEXT, tags INT[] DEFAULT [], n AS (len(name)))",
+            "(id, name) VALUES (?, ?)",
+        ),
+        (
+            "(id INT, name TEXT); CREATE SCHEMA s; CREATE TABLE s.t (day DATE DEFAULT today())",
+            "VALUES (?, ?)",
+        ),
         ("(id INT, name TEXT); USE main; SET SESSION integer_division = true", "VALUES (?, ?)"),
     ],
 )
@@ -146,6 +176,15 @@ def test_names_constants_and_settings_do_not_split_a_batch(open_writer, setup, q
     writer = open_writer().execute(f"CREATE TABLE t {setup}")
     version = writer.version
     assert writer.executemany(f"INSERT INTO t {query}", ROWS).rowcount == len(ROWS)
+    assert 1 <= writer.version - version < len(ROWS) // 4
+
+
+def test_qualified_table_and_keyword_parameters_do_not_split_a_batch(open_writer):
+    writer = open_writer().execute("CREATE TABLE t (id INT, created_at TIMESTAMPTZ DEFAULT now())")
+    writer.execute("CREATE SCHEMA staging; CREATE TABLE staging.t (id INT, name TEXT)")
+    version, rows = writer.version, [{"from": row_id, "table": name} for row_id, name in ROWS]
+    writer.executemany("INSERT INTO staging.t VALUES ($from, $table)", rows)
+    assert writer.execute("FROM staging.t ORDER BY id").fetchall() == ROWS
     assert 1 <= writer.version - version < len(ROWS) // 4
 
 
