@@ -5,6 +5,7 @@ import os
 import re
 from collections.abc import Mapping, Sequence
 from datetime import datetime, timedelta
+from numbers import Number
 from pathlib import Path
 
 from .errors import MountError
@@ -48,6 +49,13 @@ class Options:
         self.attach_options = _lower_names(attach_options)
         if reserved_names := sorted(_RESERVED_ATTACH_OPTIONS & self.attach_options.keys()):
             raise ValueError(f"attach_options must not contain {', '.join(reserved_names)}")
+        for name, value in self.attach_options.items():
+            # The text of another type, such as "None", would be a valid encryption key.
+            if not isinstance(value, str | Number | list | os.PathLike):
+                raise TypeError(
+                    f"attach_options[{name!r}] must be a str, a number, a bool or a list, "
+                    f"not {type(value).__name__}"
+                )
         self.attach_options |= {
             "url": url,
             "mount_options": list(map(str, mount_options)),
