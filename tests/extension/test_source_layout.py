@@ -1,6 +1,7 @@
-"""Checks that the directories of extension/cpp include each other in one direction only."""
+"""Checks the dependencies of the extension's source."""
 
 import re
+import subprocess
 
 from testkit.mount import REPOSITORY_ROOT
 
@@ -16,3 +17,11 @@ def test_no_directory_includes_an_earlier_layer():
         if directory in LAYERS[: LAYERS.index(path.parent.name)]
     ]
     assert upward_includes == []
+
+
+def test_extension_has_no_lock_with_a_process_wide_wait_queue():
+    """In a forked child, parking_lot's table refers to freed memory of the parent's threads."""
+    command = "cargo tree --locked --package pailfs-extension --edges normal --prefix none"
+    packages = subprocess.check_output(command.split(), cwd=REPOSITORY_ROOT, text=True)
+    assert "pailfs-sync" in packages
+    assert "parking_lot_core" not in packages
