@@ -11,4 +11,5 @@ fn main() {
     println!("cargo::rerun-if-changed=cpp/host.hpp");
     println!("cargo::rerun-if-changed=cpp/reuse/reuse_host.hpp");
     println!("cargo::rerun-if-changed=cpp/reuse/worker_host.hpp");
+    println!("cargo::rerun-if-changed=cpp/tuning/read_ahead_host.hpp");
 }

@@ -11,6 +11,7 @@ mod interrupts;
 mod options;
 mod partials;
 mod prefetch;
+mod read_ahead;
 mod reader;
 mod reuse;
 mod row_conflicts;

@@ -11,6 +11,7 @@ mod files;
 pub mod index_policy;
 pub mod lookup_prefetch;
 pub mod partials;
+pub mod read_ahead;
 pub mod reader;
 pub mod reuse;
 pub mod row_conflicts;

@@ -1,6 +1,7 @@
 #include "adapter/table_scan.hpp"
 
 #include "adapter/extension_state.hpp"
+#include "common/cancellation.hpp"
 #include "common/stock_scan.hpp"
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
@@ -9,6 +10,7 @@
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "reuse/equality_reader.hpp"
 #include "tuning/lookup_prefetch.hpp"
+#include "tuning/read_ahead.hpp"
 #include "tuning/scan_prefetch.hpp"
 #include "writer/index_builds.hpp"
 #include "writer/scanned_tables.hpp"
@@ -20,7 +22,7 @@ namespace {
 struct WrappedScan : GlobalTableFunctionState {
 	WrappedScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
 	    : lookup(context, input), zones(context, input, IndexBuilds::InitializeScan),
-	      prefetch(input, zones, is_drained),
+	      read_ahead(context, *zones.stock_state), prefetch(input, zones, is_drained),
 	      equality(EqualityPlan::TryCreate(context, input, *zones.stock_state, is_drained,
 		                                   *ExtensionState::Get(*context.db).build_credit)) {
 	}
@@ -32,27 +34,30 @@ struct WrappedScan : GlobalTableFunctionState {
 
 	const LookupPrefetch lookup;
 	ZoneScan zones;
+	ReadAhead read_ahead;
 	ScanPrefetch prefetch;
-	// If set, it reads the first row groups, and the local state is a LocalEqualityScan.
+	// If set, it reads the first row groups.
 	unique_ptr<EqualityPlan> equality;
 	// A scan that never waits for a block does not use `prefetch`.
 	atomic<bool> has_blocked {false};
 };
 
-struct LocalEqualityScan : LocalTableFunctionState {
-	LocalEqualityScan(ExecutionContext &context, EqualityPlan &plan) : context(context), reader(plan) {
+struct LocalScan : LocalTableFunctionState {
+	LocalScan(ExecutionContext &context, Executor &query) : context(context), query(query) {
+	}
+	~LocalScan() override {
+		// If the query has ended while this scan waited for a load, DuckDB runs the queued ones here.
+		ScanCancellation cancellation(query);
+		stock_state.reset();
 	}
 
 	ExecutionContext context;
-	EqualityReader reader;
-	// Created when the plan has ended with a remainder, because DuckDB's local state can claim a row group.
+	Executor &query;
+	// Set if the scan has an equality plan.
+	unique_ptr<EqualityReader> equality_reader;
+	// With an equality plan, it is created when that has ended with a remainder, because it can claim a row group.
 	unique_ptr<LocalTableFunctionState> stock_state;
 };
-
-optional_ptr<LocalEqualityScan> FindEqualityScan(const GlobalTableFunctionState &state,
-                                                 LocalTableFunctionState &local_state) {
-	return state.Cast<WrappedScan>().equality ? &local_state.Cast<LocalEqualityScan>() : nullptr;
-}
 
 GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
 	return state->Cast<WrappedScan>().zones.stock_state.get();
@@ -71,6 +76,7 @@ void RunStockScan(ClientContext &context, TableFunctionInput &input, DataChunk &
 	input.global_state = scan.zones.stock_state.get();
 	GetStockScan().function(context, input, output);
 	input.global_state = &scan;
+	scan.read_ahead.StartLoads();
 	if (input.async_result.GetResultType() == AsyncResultType::BLOCKED) {
 		scan.has_blocked = true;
 	}
@@ -84,26 +90,23 @@ void RunStockScan(ClientContext &context, TableFunctionInput &input, DataChunk &
 }
 
 void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
-	if (auto &ranges = input.global_state->Cast<WrappedScan>().zones.ranges;
-	    ranges && ranges->ReadChunk(input.local_state.get(), output)) {
+	auto &scan = input.global_state->Cast<WrappedScan>();
+	auto &local_scan = input.local_state->Cast<LocalScan>();
+	ScanCancellation cancellation(local_scan.query);
+	if (scan.zones.ranges && scan.zones.ranges->ReadChunk(&local_scan, output)) {
 		return;
 	}
-	auto local_scan = FindEqualityScan(*input.global_state, *input.local_state);
-	if (!local_scan) {
-		return RunStockScan(context, input, output);
-	}
-	if (!local_scan->stock_state) {
-		auto &scan = input.global_state->Cast<WrappedScan>();
-		local_scan->reader.ReadChunk(output);
+	if (!local_scan.stock_state) {
+		local_scan.equality_reader->ReadChunk(output);
 		if (output.size() > 0 || !scan.equality->HasRemainder()) {
 			return;
 		}
 		auto stock_input = scan.equality->input;
-		local_scan->stock_state = GetStockScan().init_local(local_scan->context, stock_input, GetStockState(&scan));
+		local_scan.stock_state = GetStockScan().init_local(local_scan.context, stock_input, GetStockState(&scan));
 	}
-	input.local_state = local_scan->stock_state.get();
+	input.local_state = local_scan.stock_state.get();
 	RunStockScan(context, input, output);
-	input.local_state = local_scan.get();
+	input.local_state = local_scan;
 }
 
 // Replaces every callback of the table scan that receives the global state.
@@ -112,10 +115,14 @@ void WrapScan(BoundTableFunction &function, bool is_drained) {
 	function.function = ScanTable;
 	function.init_local = [](ExecutionContext &context, TableFunctionInitInput &input,
 	                         GlobalTableFunctionState *state) -> unique_ptr<LocalTableFunctionState> {
-		if (auto &equality = state->Cast<WrappedScan>().equality) {
-			return make_uniq<LocalEqualityScan>(context, *equality);
+		auto &scan = state->Cast<WrappedScan>();
+		auto local_scan = make_uniq<LocalScan>(context, scan.read_ahead.query);
+		if (scan.equality) {
+			local_scan->equality_reader = make_uniq<EqualityReader>(*scan.equality);
+		} else {
+			local_scan->stock_state = GetStockScan().init_local(context, input, GetStockState(state));
 		}
-		return GetStockScan().init_local(context, input, GetStockState(state));
+		return std::move(local_scan);
 	};
 	function.table_scan_progress = [](ClientContext &context, const FunctionData *bind_data,
 	                                  const GlobalTableFunctionState *state) {
@@ -124,26 +131,23 @@ void WrapScan(BoundTableFunction &function, bool is_drained) {
 	function.get_partition_data = [](ClientContext &context, TableFunctionGetPartitionInput &input) {
 		auto stock_input = input;
 		stock_input.global_state = GetStockState(input.global_state.get());
-		if (auto local_scan = FindEqualityScan(*input.global_state, *input.local_state)) {
-			if (!local_scan->stock_state) {
-				return OperatorPartitionData(local_scan->reader.GetBatchIndex());
-			}
-			stock_input.local_state = local_scan->stock_state.get();
+		auto &local_scan = input.local_state->Cast<LocalScan>();
+		if (!local_scan.stock_state) {
+			return OperatorPartitionData(local_scan.equality_reader->GetBatchIndex());
 		}
+		stock_input.local_state = local_scan.stock_state.get();
 		return GetStockScan().get_partition_data(context, stock_input);
 	};
 	function.get_metrics = [](TableFunctionGetMetricsInput &input) {
 		auto stock_input = input;
 		stock_input.global_state = GetStockState(input.global_state.get());
-		auto local_scan = FindEqualityScan(*input.global_state, *input.local_state);
-		if (local_scan) {
-			stock_input.local_state = local_scan->stock_state.get();
-		}
+		auto &local_scan = input.local_state->Cast<LocalScan>();
+		stock_input.local_state = local_scan.stock_state.get();
 		if (stock_input.local_state) {
 			GetStockScan().get_metrics(stock_input);
 		}
-		if (local_scan) {
-			local_scan->reader.AddMetrics(input.operator_metrics);
+		if (local_scan.equality_reader) {
+			local_scan.equality_reader->AddMetrics(input.operator_metrics);
 		}
 		if (auto &ranges = input.global_state->Cast<WrappedScan>().zones.ranges) {
 			input.operator_metrics.rows_scanned += ranges->CountScannedRows(input.local_state.get());

@@ -4,6 +4,7 @@
 #include "common/thread_values.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/settings.hpp"
+#include "private_members.hpp"
 
 namespace pailfs {
 namespace {
@@ -16,6 +17,7 @@ weak_ptr<ClientContext> &GetRunningContext() {
 thread_local bool is_client_thread = false;
 thread_local idx_t task_depth = 0;
 thread_local idx_t exemption_depth = 0;
+thread_local Executor *scanning_executor = nullptr;
 
 struct CancellationState : ClientContextState {
 	static CancellationState &Get(ClientContext &context) {
@@ -78,6 +80,18 @@ void RunOutsideQuery(const std::function<void()> &call) {
 	GetRunningContext() = context;
 }
 
+bool IsExecutorCancelled(Executor &executor) {
+	// The thread that cancels holds the executor's lock while it waits for a scan.
+	return __atomic_load_n(&GetCancellationFlag(executor), __ATOMIC_RELAXED);
+}
+
+ScanCancellation::ScanCancellation(Executor &executor) : outer_executor(std::exchange(scanning_executor, &executor)) {
+}
+
+ScanCancellation::~ScanCancellation() {
+	scanning_executor = outer_executor;
+}
+
 TimeoutExemption::TimeoutExemption() {
 	exemption_depth++;
 	if (auto context = FindRunningContext()) {
@@ -94,7 +108,7 @@ TimeoutExemption::~TimeoutExemption() {
 }
 
 bool IsQueryInterrupted() {
-	if (IsBackgroundWorkAbandoned()) {
+	if (IsBackgroundWorkAbandoned() || (scanning_executor && IsExecutorCancelled(*scanning_executor))) {
 		return true;
 	}
 	auto context = GetRunningContext().lock();

@@ -25,6 +25,20 @@ bool IsRunningTask();
 // Runs `call`, whose waits no interrupt of this thread's last connection ends. A SIGINT still does.
 void RunOutsideQuery(const std::function<void()> &call);
 
+// Whether the query of `executor` has ended, and waits for its remaining tasks.
+bool IsExecutorCancelled(Executor &executor);
+
+// For its lifetime, the end of the query of `executor` ends the blocked calls of this thread, which only scans.
+class ScanCancellation {
+public:
+	explicit ScanCancellation(Executor &executor);
+	ScanCancellation(const ScanCancellation &) = delete;
+	~ScanCancellation();
+
+private:
+	Executor *outer_executor;
+};
+
 // For its lifetime, `max_execution_time` ends no wait of the calling thread, nor of the other threads of its query.
 class TimeoutExemption {
 public:
