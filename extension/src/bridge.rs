@@ -19,7 +19,9 @@ use crate::format_error;
 use crate::interrupts::{
     SigintDeferral, count_sigints, defer_sigints, deliver_deferred_sigint, install_sigint_observer,
 };
-use crate::options::{Options, find_resource_limits, is_option_name, parse_options};
+use crate::options::{
+    Options, find_resource_limits, is_option_name, list_file_system_names, parse_options,
+};
 use crate::prefetch::{
     LookupUsage, ResidentBlocks, RewrittenBlocks, create_lookup_usage, create_resident_blocks,
     create_rewritten_blocks, plan_merges,
@@ -111,6 +113,8 @@ pub(crate) mod ffi {
         fn is_main_database(self: &Options) -> bool;
         fn get_url(self: &Options) -> &str;
         fn has_fixed_version(self: &Options) -> bool;
+        fn find_input_for(self: &Options, file_system: &str) -> String;
+        fn list_file_system_names() -> Vec<String>;
         fn get_cache_directory(self: &Options) -> String;
         fn apply_secret(
             self: &mut Options,

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use pailfs_client::Result;
-use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
+use pailfs_duckdb::{AttachOptions, FILE_SYSTEMS, MemoryBudget, Secret};
 
 use crate::bridge::ffi;
 
@@ -19,6 +19,10 @@ pub(crate) fn find_resource_limits() -> ffi::ResourceLimits {
 
 pub(crate) fn is_option_name(name: &str) -> bool {
     AttachOptions::NAMES.contains(&name)
+}
+
+pub(crate) fn list_file_system_names() -> Vec<String> {
+    FILE_SYSTEMS.map(|(name, _)| name.to_owned()).into()
 }
 
 pub(crate) fn parse_options(
@@ -50,6 +54,11 @@ impl Options {
         let parameters = values.into_iter().map(|option| (option.name, option.value)).collect();
         Secret { name: name.into(), provider: provider.into(), parameters }
             .apply_to(&mut self.0.command)
+    }
+
+    /// Returns an empty string if nothing needs `file_system`.
+    pub fn find_input_for(&self, file_system: &str) -> String {
+        self.0.find_input_for(file_system).unwrap_or_default()
     }
 
     pub fn has_fixed_version(&self) -> bool {

@@ -41,6 +41,8 @@ def create_root(options: Options) -> duckdb.DuckDBPyConnection:
     if "temp_directory" not in config:
         cache_directory = quote_string(str(options.cache_directory or ""))
         fetch_value(root, f"pailfs_set_spill_directory({cache_directory})")
+    # `prepare_instance` can disable the file systems that the ATTACH needs.
+    fetch_value(root, "pailfs_allow_main_database()")
     _list_restrictions(root, options)
     return root
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pailfs_client::protocol::PROFILE_VARIABLE;
 use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, IfActive, Result};
 use pailfs_duration::parse_duration;
-use pailfs_url::VolumeUrl;
+use pailfs_url::{Scheme, VolumeUrl};
 use percent_encoding::percent_decode_str;
 
 use crate::MemoryBudget;
@@ -20,6 +20,18 @@ const MAX_DAEMON_DORMANCY_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 24
 /// One replica serves requests while another advances.
 const MIN_REPLICAS: usize = 2;
 const NO_LEASE_ARGUMENT: &str = "--no-lease";
+const LOCAL_FILE_SYSTEM: &str = "LocalFileSystem";
+/// The names under which `disabled_filesystems` forbids each kind of store.
+pub const FILE_SYSTEMS: [(&str, Scheme); 4] = [
+    (LOCAL_FILE_SYSTEM, Scheme::File),
+    ("S3FileSystem", Scheme::S3),
+    ("S3FileSystem", Scheme::Gcs),
+    ("AzureBlobStorageFileSystem", Scheme::Azure),
+];
+/// These reach the machine's programs, files, ports or credentials, as `PAILFS_BINARY` in
+/// `environment` and `--log-file` in `mount_options` do.
+const LOCAL_OPTIONS: [&str; 5] =
+    ["environment", "mount_options", "cache_directory", "socket", "profile"];
 
 /// A validated request to attach a volume.
 #[derive(Debug, Clone)]
@@ -44,6 +56,8 @@ pub struct AttachOptions {
     pub is_takeover: bool,
     /// What a writer does if the volume has a live one.
     pub if_active: IfActive,
+    /// The first given option of [`LOCAL_OPTIONS`].
+    local_option: Option<&'static str>,
 }
 
 fn reject_option<T>(message: String) -> Result<T> {
@@ -179,6 +193,7 @@ impl AttachOptions {
             is_main_database: false,
             is_takeover: false,
             if_active: IfActive::default(),
+            local_option: None,
         };
         let (mut cache_directory, mut profile) = (None, None);
         let parameters = parse_query(query)?;
@@ -188,6 +203,8 @@ impl AttachOptions {
         }
         let options = [parameters, options].concat();
         check_repeated_options(&options)?;
+        parsed.local_option =
+            LOCAL_OPTIONS.into_iter().find(|local| options.iter().any(|(name, _)| name == local));
         for (name, value) in options {
             match name.as_str() {
                 "cache_directory" => cache_directory = Some(PathBuf::from(value)),
@@ -315,6 +332,16 @@ impl AttachOptions {
             self.cache_directory = directory;
         }
         Ok(())
+    }
+
+    /// Describes the URL or the option that needs `file_system`, which is one of [`FILE_SYSTEMS`].
+    pub fn find_input_for(&self, file_system: &str) -> Option<String> {
+        let scheme = self.command.url.parse::<VolumeUrl>().ok()?.scheme;
+        if FILE_SYSTEMS.contains(&(file_system, scheme)) {
+            return Some(format!("the URL {}", self.command.url));
+        }
+        let option = self.local_option.filter(|_| file_system == LOCAL_FILE_SYSTEM)?;
+        Some(format!("the option {option}"))
     }
 
     /// Whether the attachment reads a named snapshot or a restore point.

@@ -26,7 +26,7 @@ pub mod writer;
 mod writer_log;
 pub mod zones;
 
-pub use attach_options::{AttachOptions, find_default_cache_directory};
+pub use attach_options::{AttachOptions, FILE_SYSTEMS, find_default_cache_directory};
 pub use container::MemoryBudget;
 pub use files::{DatabaseFiles, File, FileCursor};
 pub use scan_window::{ScanKind, ScanWindow};

@@ -1,5 +1,6 @@
 // The entry point, and `ATTACH 'pailfs:...'`.
 #include "adapter/attach_names.hpp"
+#include "adapter/attach_permissions.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/default_database.hpp"
 #include "adapter/extension_state.hpp"
@@ -18,7 +19,6 @@
 #include "adapter/writer_catalog.hpp"
 #include "common/cancellation.hpp"
 #include "duckdb/main/extension_manager.hpp"
-#include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "patches/attach_lock.hpp"
 #include "patches/copied_triggers.hpp"
@@ -120,14 +120,11 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 
 unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientContext &context, AttachedDatabase &database,
                                  const string &, AttachInfo &info, AttachOptions &options) {
-	auto &config = DBConfig::GetConfig(context);
-	if (!Settings::Get<EnableExternalAccessSetting>(config)) {
-		throw PermissionException("pailfs: ATTACH is disabled, because enable_external_access is false");
-	}
 	// The open of a main database runs in no query, so the thread would still follow its previous connection.
 	EnableCancellation(context);
 	auto option_count = options.options.size();
 	auto parsed = TakeOptions(*context.db, info.path, options);
+	CheckAttachPermissions(*context.db, *parsed);
 	// A snapshot's name or an age can select another version later.
 	auto is_defined_by_path = options.options.size() == option_count && !parsed->has_fixed_version();
 	ApplyMatchingSecret(context, *parsed);

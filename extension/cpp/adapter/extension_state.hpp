@@ -18,6 +18,8 @@ struct ExtensionState : InstanceState {
 	Identifier main_database;
 	idx_t main_database_oid = DConstants::INVALID_INDEX;
 	atomic<idx_t> main_database_change_count {0};
+	// See attach_permissions.hpp.
+	atomic<bool> is_main_database_allowed {false};
 };
 
 } // namespace pailfs

@@ -1,5 +1,6 @@
 #include "adapter/sql_functions.hpp"
 
+#include "adapter/attach_permissions.hpp"
 #include "adapter/change_function.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/proxy_catalog.hpp"
@@ -176,6 +177,7 @@ void RegisterSqlFunctions(ExtensionLoader &loader) {
 	RegisterChangeFunction(loader);
 	loader.RegisterFunction(CreateQueryReadsFunction());
 	loader.RegisterFunction(CreateSpillDirectoryFunction());
+	loader.RegisterFunction(CreateMainDatabasePermitFunction());
 }
 
 } // namespace pailfs
