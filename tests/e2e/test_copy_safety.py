@@ -413,6 +413,7 @@ def test_backup_follows_only_the_replacement_of_an_intact_version(
         run_successfully("copy", url, older_url)
 
 
+@pytest.mark.format_2
 @pytest.mark.without_history
 def test_repeat_distinguishes_one_url_in_two_stores(store, url, tmp_path):
     target_url = (tmp_path / "target").as_uri()
@@ -477,6 +478,7 @@ def test_older_byte_copy_does_not_revert_the_backup_of_an_earlier_release(url, t
     assert "0 B changed" in run_successfully("copy", original_url, url)
 
 
+@pytest.mark.format_2
 @pytest.mark.without_history
 @pytest.mark.parametrize("fault", ["refused receipt", "interrupted copy", "other target"])
 def test_repeat_accepts_the_original_after_many_writers(store, url, cleanup, tmp_path, fault):

@@ -1,33 +1,57 @@
 //! Whether a volume has had a commit that another volume's record names. A byte copy of the volume
 //! has the same id, and can lack that commit.
 
-use std::time::Duration;
+use futures::future::try_join;
 
-use pailfs_store::{Condition, Object, PutOutcome, RetryPolicy, Store};
-use tokio::time::timeout;
-
-use crate::format::{CopyReceipt, Envelope, Lineage, Manifest, VersionRange};
-use crate::keys::{LINEAGE_KEY, SNAPSHOT_PREFIX};
+use crate::format::{CopyReceipt, Lineage, Manifest, VersionRange};
+use crate::keys::SNAPSHOT_PREFIX;
 use crate::recovery::COUNTER_GAP;
 use crate::rollback::{ManifestOrigin, keep_outage};
 use crate::{Epoch, Error, Result, Version, Volume};
 
-/// The receipts of 512 targets. The oldest ones are removed first.
-const MAX_RECEIPT_COUNT: usize = 1024;
-/// A source that is full, or throttles its writes, delays a copy by at most this.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Whether a volume has had a commit. Only [`Self::Confirmed`] is a proof that it has.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Ancestry {
+    /// Yes. A later commit, such as a restore, can have replaced its content on purpose.
+    Confirmed,
+    /// No: the manifest was lost or rolled back, or belongs to a byte copy from before the commit.
+    Diverged,
+    /// No: the commit was damaged when another version replaced it.
+    LostByDamage,
+    /// Unknown, because the volume keeps no record of that writer. Formats 1 and 2 record only 16, and
+    /// the replacement of a lost manifest none.
+    Unrecorded,
+    /// Unknown, because a record is damaged or incomplete. Has a sentence that names it.
+    Unknown(String),
+}
+
+impl CopyReceipt {
+    /// Returns the version of the commit, or 0 if `origin` is malformed.
+    pub(crate) fn get_version(&self) -> Version {
+        ManifestOrigin::parse_name(&self.origin).map_or(Version(0), |origin| origin.version)
+    }
+}
 
 impl Lineage {
-    /// Whether the commit `origin`, a result of [`Manifest::format_origin`], was lost by damage.
-    pub fn has_lost_commit(&self, origin: &str) -> bool {
-        ManifestOrigin::parse_name(origin).is_some_and(|ManifestOrigin { version, .. }| {
-            self.lost_versions.iter().any(|range| (range.first..=range.last).contains(&version.0))
-        })
+    /// Returns `None` unless damage has taken, or can have taken, the commit `version`.
+    fn find_loss(&self, version: Version) -> Option<Ancestry> {
+        let has_version = |range: &&VersionRange| (range.first..=range.last).contains(&version.0);
+        let first_version = self.lost_versions.iter().filter(has_version).map(|r| r.first).max()?;
+        // A damaged record is replaced without its receipts, so a copy has read this commit since.
+        let has_receipt = self.receipts.iter().any(|receipt| receipt.get_version() == version);
+        match first_version {
+            0 if has_receipt => None,
+            0 => Some(Ancestry::Unknown(
+                "its object lineage, which records the commits that damage has taken, was damaged"
+                    .into(),
+            )),
+            _ => Some(Ancestry::LostByDamage),
+        }
     }
 }
 
 impl Manifest {
-    /// Identifies the last commit in a stored record, for [`Volume::has_ancestor`]. If its writer is no
+    /// Identifies the last commit in a stored record, for [`Volume::find_ancestry`]. If its writer is no
     /// longer recorded, the result names the oldest one that is.
     pub fn format_origin(&self) -> String {
         let mut origin = ManifestOrigin { version: self.sync_version, ..self.get_origin() };
@@ -39,8 +63,9 @@ impl Manifest {
         origin.format_name()
     }
 
-    fn get_first_recorded_epoch(&self) -> u64 {
-        self.epoch.0.saturating_sub(self.previous_writers.len() as u64)
+    /// Whether this manifest is `earlier` or one of its successors, if it shows that by itself.
+    pub fn continues_from(&self, earlier: &Self) -> Option<bool> {
+        self.has_commit(earlier.get_origin())
     }
 
     /// The replacement of a lost manifest has the highest known version, plus the gap, as its epoch.
@@ -55,10 +80,10 @@ impl Manifest {
 
     /// Whether this manifest continues from `commit`. Returns `None` if it shows neither.
     fn has_commit(&self, commit: ManifestOrigin) -> Option<bool> {
-        let first_recorded_epoch = self.get_first_recorded_epoch();
-        if first_recorded_epoch <= commit.epoch.0 {
-            return Some(self.is_descendant_of(commit));
+        if let Some(has_commit) = self.has_recorded_commit(commit) {
+            return Some(has_commit);
         }
+        let first_recorded_epoch = self.get_first_recorded_epoch();
         let reset_count = self.count_resets_since(commit);
         let min_reset_epoch = commit.version.0.saturating_add(reset_count * COUNTER_GAP);
         let is_older = self.sync_version < commit.version
@@ -67,97 +92,74 @@ impl Manifest {
     }
 }
 
+/// Returns the unknown ancestry for an `error` that reports a damaged record.
+fn describe_damage(error: Error) -> Result<Ancestry> {
+    match error {
+        Error::Corrupt { .. } => Ok(Ancestry::Unknown(error.to_string())),
+        _ => Err(error),
+    }
+}
+
 impl Volume {
-    /// Whether the volume has had the commit `origin`, a result of [`Manifest::format_origin`].
-    /// `manifest` is any of its versions. Returns `None` if that is unknown, as it can be after many
-    /// writers. After a lost manifest, a commit that no stored version can have counts as lost.
-    pub async fn has_ancestor(&self, manifest: &Manifest, origin: &str) -> Result<Option<bool>> {
-        let Some(commit) = ManifestOrigin::parse_name(origin) else { return Ok(Some(false)) };
-        let mut has_commit = manifest.has_commit(commit);
-        let mut reset_count = manifest.count_resets_since(commit);
-        if has_commit != Some(true) {
-            match self.read_manifest().await {
-                // A stored version can be read without the manifest.
-                Err(Error::VolumeReplaced(_) | Error::Corrupt { .. }) => {}
-                result => {
-                    let newest = result?.0;
-                    has_commit = newest.has_commit(commit);
-                    reset_count = newest.count_resets_since(commit);
-                }
-            }
-        }
-        if has_commit.is_none()
-            && let Some(stored) = self.read_first_point_since(commit).await?
-        {
-            has_commit = stored.has_commit(commit);
-            reset_count = stored.count_resets_since(commit);
-        }
-        if has_commit.is_none() && reset_count > 0 && !self.has_snapshot_since(commit).await? {
-            return Ok(Some(false));
-        }
-        Ok(has_commit)
-    }
-
-    /// Returns the content of `object`, or an empty record if it is damaged or an earlier volume's.
-    fn decode_lineage(&self, object: Option<&Object>) -> Lineage {
-        let volume_id = self.get_id().0;
-        let lineage = object.and_then(|object| Lineage::decode(LINEAGE_KEY, &object.body).ok());
-        let lineage = lineage.filter(|lineage| lineage.volume_id == volume_id);
-        lineage.unwrap_or(Lineage { volume_id, ..Lineage::default() })
-    }
-
-    /// Returns an empty record if the store refuses the read, or the object is damaged.
-    pub async fn read_lineage(&self) -> Result<Lineage> {
-        let read = || async { Ok(self.store.get_optional(LINEAGE_KEY).await?) };
-        Ok(self.decode_lineage(self.read_or_skip(LINEAGE_KEY, read).await?.as_ref()))
-    }
-
-    /// Applies `update` atomically. Writes nothing if it changes nothing.
-    async fn update_lineage(&self, store: &Store, update: impl Fn(&mut Lineage)) -> Result<()> {
-        let mut object = store.get_optional(LINEAGE_KEY).await?;
-        loop {
-            let stored = self.decode_lineage(object.as_ref());
-            let mut lineage = stored.clone();
-            update(&mut lineage);
-            if lineage == stored {
-                return Ok(());
-            }
-            lineage.nonce = self.generate_random();
-            let condition = Condition::from_object(object);
-            match store.put_if(LINEAGE_KEY, lineage.encode(), condition).await? {
-                PutOutcome::Applied(_) => return Ok(()),
-                PutOutcome::Superseded(other) => object = other,
-            }
-        }
-    }
-
-    /// Records that damage has taken the commits after `restored`, up to `replaced`.
-    pub async fn record_lost_versions(&self, restored: Version, replaced: Version) -> Result<()> {
-        let range = VersionRange { first: restored.0 + 1, last: replaced.0 };
-        let add_range = |lineage: &mut Lineage| {
-            if !lineage.lost_versions.contains(&range) {
-                lineage.lost_versions.push(range);
-            }
+    /// Returns whether the volume has had the commit `origin`, a result of [`Manifest::format_origin`],
+    /// from the manifest's writers, the writer log, the restore points and the lineage. `manifest` is any
+    /// of its versions. Fails if the store does not return the lineage, or a writer log that it needs.
+    pub async fn find_ancestry(&self, manifest: &Manifest, origin: &str) -> Result<Ancestry> {
+        let Some(commit) = ManifestOrigin::parse_name(origin) else {
+            return Ok(Ancestry::Diverged);
         };
-        self.update_lineage(&self.store, add_range).await
+        // `manifest` still has the files of that commit, so no loss concerns its reader.
+        if manifest.sync_version == commit.version && manifest.has_commit(commit) == Some(true) {
+            return Ok(Ancestry::Confirmed);
+        }
+        let (loss, ancestry) =
+            try_join(self.find_loss(commit.version), self.trace_writers(manifest, commit)).await?;
+        Ok(loss.unwrap_or(ancestry))
     }
 
-    /// Stores `receipt`, and removes those of its target except the one of `kept_origin`. Returns false
-    /// if this process may not write it, or if the store does not accept it promptly.
-    pub async fn store_receipt(&self, receipt: &CopyReceipt, kept_origin: Option<&str>) -> bool {
-        let add_receipt = |Lineage { receipts, .. }: &mut Lineage| {
-            if receipts.contains(receipt) {
-                return;
-            }
-            receipts.retain(|other| {
-                other.target_id != receipt.target_id || Some(other.origin.as_str()) == kept_origin
-            });
-            receipts.push(receipt.clone());
-            receipts.drain(..receipts.len().saturating_sub(MAX_RECEIPT_COUNT));
-        };
-        let store = self.store.with_retry_policy(RetryPolicy::FAIL_FAST);
-        let update = timeout(RECEIPT_TIMEOUT, self.update_lineage(&store, add_receipt));
-        self.options.has_reader_lease && matches!(update.await, Ok(Ok(())))
+    /// Returns `None` if the lineage shows that damage has not taken the commit `version`. Fails if the
+    /// store does not return the lineage.
+    pub async fn find_loss(&self, version: Version) -> Result<Option<Ancestry>> {
+        match self.read_lineage().await {
+            Ok(lineage) => Ok(lineage.find_loss(version)),
+            Err(error) => describe_damage(error).map(Some),
+        }
+    }
+
+    /// Like [`Self::find_ancestry`], without the lineage. After a lost manifest, a commit that no stored
+    /// version can have counts as diverged.
+    async fn trace_writers(&self, manifest: &Manifest, commit: ManifestOrigin) -> Result<Ancestry> {
+        let convert =
+            |has_commit| if has_commit { Ancestry::Confirmed } else { Ancestry::Diverged };
+        if manifest.has_commit(commit) == Some(true) {
+            return Ok(Ancestry::Confirmed);
+        }
+        // A stored version can be read without the manifest.
+        let newest = self.read_manifest_or_loss().await?.unwrap_or_else(|_| manifest.clone());
+        if let Some(has_commit) = newest.has_commit(commit) {
+            return Ok(convert(has_commit));
+        }
+        let mut unknown = Ok(Ancestry::Unrecorded);
+        if newest.has_max_writer_count() {
+            unknown = match self.read_writer_log().await.map(|log| log.has_commit(&newest, commit)) {
+                Ok(Some(has_commit)) => return Ok(convert(has_commit)),
+                Ok(None) => Ok(Ancestry::Unknown(
+                    "it has had over 256 writers since, and neither a restore point nor its object \
+                     writers, which earlier releases do not update, shows all of them"
+                        .into(),
+                )),
+                Err(error) => describe_damage(error),
+            };
+        }
+        let point = self.read_first_point_since(commit).await?;
+        if let Some(has_commit) = point.as_ref().and_then(|point| point.has_commit(commit)) {
+            return Ok(convert(has_commit));
+        }
+        let reset_count = point.unwrap_or(newest).count_resets_since(commit);
+        if reset_count > 0 && !self.has_snapshot_since(commit).await? {
+            return Ok(Ancestry::Diverged);
+        }
+        unknown
     }
 
     /// Reads the oldest restore point that can follow `commit`, if it is readable.

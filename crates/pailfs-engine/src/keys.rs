@@ -11,6 +11,7 @@ pub(crate) const HEARTBEAT_KEY: &str = "heartbeat";
 pub(crate) const HEARTBEAT_REQUEST_KEY: &str = "standby";
 pub(crate) const OWNER_KEY: &str = "owner";
 pub(crate) const LINEAGE_KEY: &str = "lineage";
+pub(crate) const WRITER_LOG_KEY: &str = "writers";
 /// The record that the file layer keeps in the target of a copy.
 pub const COPY_RECORD_KEY: &str = "copy";
 /// The [`FollowerRecord`](crate::format::FollowerRecord) of a replica.
@@ -83,6 +84,7 @@ pub(crate) fn is_fixed_key(key: &str) -> bool {
         MANIFEST_KEY,
         OWNER_KEY,
         LINEAGE_KEY,
+        WRITER_LOG_KEY,
         TAKEOVER_KEY,
         SNAPSHOT_SUMMARY_KEY,
         HISTORY_SUMMARY_KEY,

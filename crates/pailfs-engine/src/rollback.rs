@@ -77,16 +77,10 @@ impl Manifest {
         ManifestOrigin { version: self.version, epoch: self.epoch, writer_id: self.writer_id }
     }
 
-    /// Whether this manifest is `ancestor` or one of its successors. For a writer that
-    /// `previous_writers` no longer records, only the versions are compared.
+    /// Whether this manifest is `ancestor` or one of its successors. For a writer that it no longer
+    /// records, only the versions are compared, so this detects a rollback and proves no ancestry.
     pub(crate) fn is_descendant_of(&self, ancestor: ManifestOrigin) -> bool {
-        let Some(epoch_distance) = self.epoch.0.checked_sub(ancestor.epoch.0) else { return false };
-        let previous = self.previous_writers.iter().rev();
-        let mut writers = std::iter::once((self.writer_id, self.version))
-            .chain(previous.map(|record| (record.writer_id, record.last_version)));
-        let (writer_id, last_version) =
-            writers.nth(epoch_distance as usize).unwrap_or((ancestor.writer_id, self.version));
-        writer_id == ancestor.writer_id && ancestor.version <= last_version
+        self.has_recorded_commit(ancestor).unwrap_or(ancestor.version <= self.version)
     }
 
     /// Fails unless this manifest continues from `ancestor`, which was read earlier.

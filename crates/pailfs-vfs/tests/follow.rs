@@ -92,17 +92,16 @@ fn assert_refusal(result: Result<(), Error>) {
 
 #[tokio::test(start_paused = true)]
 async fn rolled_back_source_is_refused_after_any_number_of_writers() {
-    for writer_count in [17, 18, 40, 257, 258] {
+    for writer_count in [17, 18, 40, 257, 258, 600] {
         assert_refusal(Box::pin(restart_follower(true, writer_count)).await);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn original_source_is_accepted_while_it_records_the_copied_writer() {
-    for writer_count in [16, 17, 256] {
+async fn original_source_is_accepted_after_any_number_of_writers() {
+    for writer_count in [16, 17, 256, 257, 600] {
         Box::pin(restart_follower(false, writer_count)).await.unwrap();
     }
-    assert_refusal(Box::pin(restart_follower(false, 257)).await);
 }
 
 #[tokio::test(start_paused = true)]

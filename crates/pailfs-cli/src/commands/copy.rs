@@ -81,7 +81,7 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
             transfer.connect_target(&target_url, target_profile.as_deref(), snapshot).await;
         let target = target.context("invalid target")?;
         let source = CopySource::open(snapshot.clone(), &target, replace).await;
-        Ok((source.context("cannot read the target")?, target))
+        Ok((source.context("cannot compare the target with the source")?, target))
     };
     let copy = run_with_prepared_snapshot(
         &volume,

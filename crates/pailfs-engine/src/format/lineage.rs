@@ -12,7 +12,8 @@ pub struct Lineage {
     /// Gives each record its own ETag.
     #[prost(fixed64, tag = "2")]
     pub nonce: u64,
-    /// The versions that a restore has replaced while they were damaged.
+    /// The versions that a restore has replaced while they were damaged. A range from version 0 has those
+    /// that an earlier record, which was damaged itself, can have named.
     #[prost(message, repeated, tag = "3")]
     pub lost_versions: Vec<VersionRange>,
     /// The last two copies into each target, oldest first.

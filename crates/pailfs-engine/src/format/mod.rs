@@ -21,6 +21,7 @@ mod replication;
 mod settings;
 mod snapshot_summary;
 mod table;
+mod writer_log;
 
 pub(crate) use branch::find_base;
 pub use branch::{Base, PinRecord};
@@ -43,5 +44,6 @@ pub(crate) use settings::BRANCH_FEATURE;
 pub use settings::{FeatureRole, Features, PreviousMinAge, Settings};
 pub use snapshot_summary::{SnapshotSummary, SnapshotSummaryEntry};
 pub use table::Table;
+pub use writer_log::WriterLog;
 
 pub use crate::ids::{HashSeed, ObjectId, ObjectKind, VolumeId, WriterId};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, try_join};
+use futures::future::{join3, try_join};
 use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome, StoreError};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -16,8 +16,8 @@ use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{
     FOLLOWER_RECORD_KEY, HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, HISTORY_SUMMARY_KEY, LINEAGE_KEY,
-    MANIFEST_KEY, OWNER_KEY, RELEASE_PREFIX, is_fixed_key, is_random_key, parse_dormancy_key,
-    parse_settings_key,
+    MANIFEST_KEY, OWNER_KEY, RELEASE_PREFIX, WRITER_LOG_KEY, is_fixed_key, is_random_key,
+    parse_dormancy_key, parse_settings_key,
 };
 use crate::lease::LeaseEtags;
 use crate::{Epoch, Error, Result, Volume};
@@ -100,8 +100,8 @@ pub(super) async fn acquire_epoch(
     Ok(AcquiredEpoch { manifest, etag, replaced_record, checked_leases })
 }
 
-/// Stores any [owner record](super::owner_record), and repeats the check for a rollback. The first
-/// lease of `state` is stored meanwhile, and is released after a failure.
+/// Stores any [owner record](super::owner_record) and any update of the writer log, and repeats the
+/// check for a rollback. The first lease of `state` is stored meanwhile, and is released after a failure.
 pub(super) async fn confirm_takeover(
     state: &Arc<WriterState>,
     AcquiredEpoch { manifest, replaced_record, checked_leases, .. }: AcquiredEpoch,
@@ -109,8 +109,9 @@ pub(super) async fn confirm_takeover(
     let volume = &state.volume;
     volume.spawn_task(&CancellationToken::new(), store_first_lease(state.clone()));
     let store_record = store_owner_record(volume, &manifest, replaced_record);
-    let (stored, checked) =
-        join(store_record, repeat_rollback_check(state, &manifest, &checked_leases)).await;
+    let check_rollback = repeat_rollback_check(state, &manifest, &checked_leases);
+    let (stored, checked, ()) =
+        join3(store_record, check_rollback, volume.log_writers(&manifest)).await;
     let result = checked.and(stored).map(|etag| *state.owner_etag.lock() = etag);
     if result.is_err() {
         state.fail(Error::Closed);
@@ -230,6 +231,7 @@ pub(crate) async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> 
                 // The `delete` of an earlier release keeps these.
                 && key != OWNER_KEY
                 && key != LINEAGE_KEY
+                && key != WRITER_LOG_KEY
                 && key != HISTORY_SUMMARY_KEY
                 && !is_random_key(key, RELEASE_PREFIX)
                 && parse_settings_key(key).is_none()

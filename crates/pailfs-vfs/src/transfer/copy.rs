@@ -6,8 +6,8 @@
 //!   source has published. That check is atomic with the takeover of the target.
 //! - Nor does it replace a commit that the source has never had, whichever version is selected. A
 //!   volume keeps its id through a rollback of its manifest, and shares it with a copy of its objects.
-//!   A source that no longer shows whether it had that commit must be at the last copy's location,
-//!   and have that copy's [`CopyReceipt`] if one could be stored.
+//!   A source that keeps no record of that commit's writer must be at the last copy's location, and have
+//!   that copy's [`CopyReceipt`] if one could be stored. Any other unknown [`Ancestry`] is refused.
 //! - Nor does it replace a commit that the source has lost by damage.
 //! - The target's [`CopyRecord`] is stored before the commit, and names the files both before and
 //!   after it. A copy that is interrupted at any step can therefore be repeated.
@@ -20,15 +20,12 @@
 
 use std::time::Duration;
 
-use futures::future::try_join;
 use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_series_start};
-use pailfs_engine::format::{
-    CopyReceipt, Envelope, Format, Lineage, Manifest, SourceCommit, TaggedRecord,
-};
+use pailfs_engine::format::{CopyReceipt, Envelope, Format, Manifest, SourceCommit, TaggedRecord};
 use pailfs_engine::{
-    COPY_RECORD_KEY, Error, Options, Reader, Result, Snapshot, Version, Volume, Writer,
+    Ancestry, COPY_RECORD_KEY, Error, Options, Reader, Result, Snapshot, Version, Volume, Writer,
 };
-use pailfs_store::{Condition, Object, PutOutcome, RetryPolicy};
+use pailfs_store::{Condition, Object, PutOutcome, RetryPolicy, StoreError};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::database_name::keep_database_name;
@@ -48,8 +45,8 @@ const DIVERGED_SOURCE_CAUSE: &str = "the source does not continue from the versi
     volume";
 const LOST_COMMIT_CAUSE: &str = "the source does not continue from the version that was last copied: \
     that version was damaged, and `restore`, `import --replace` or `copy --replace` has replaced it";
-const UNRECORDED_WRITER_CAUSE: &str = "the source has had over 256 writers since the version that was \
-    last copied, and no restore point shows that it continues from that version";
+const UNKNOWN_ANCESTRY_CAUSE: &str =
+    "the source does not show whether it continues from the version that was last copied";
 const OLDER_SOURCE_CAUSE: &str = "the source's files differ from the target's, and were last modified \
     before an earlier release made the last copy, so the source can be an older byte copy (the \
     original is accepted after its next commit)";
@@ -120,36 +117,44 @@ impl CopyRecord {
     }
 
     /// Returns why a copy of `source` could drop the commit `origin`, which was copied last.
+    /// `receipt_origin` is the commit that the last receipt names.
     async fn find_divergence(
         &self,
         source: &Snapshot,
         origin: &str,
-    ) -> Result<Option<&'static str>> {
-        let (has_ancestor, lineage) = read_ancestry(source, origin).await?;
-        Ok(self.evaluate_ancestry(source, origin, origin, has_ancestor, &lineage))
+        receipt_origin: &str,
+    ) -> Result<Option<String>> {
+        let volume = source.get_volume();
+        let cause = match volume.find_ancestry(source.get_manifest(), origin).await? {
+            Ancestry::Confirmed => return Ok(None),
+            Ancestry::Unknown(cause) => {
+                return Ok(Some(format!("{UNKNOWN_ANCESTRY_CAUSE}: {cause}")));
+            }
+            Ancestry::LostByDamage => LOST_COMMIT_CAUSE,
+            Ancestry::Diverged => DIVERGED_SOURCE_CAUSE,
+            Ancestry::Unrecorded if self.location_digest != compute_location_digest(source) => {
+                OTHER_LOCATION_CAUSE
+            }
+            Ancestry::Unrecorded => {
+                let Some(target_id) = self.receipt_target_id else { return Ok(None) };
+                let receipt = CopyReceipt { target_id, origin: receipt_origin.into() };
+                if volume.read_lineage().await?.receipts.contains(&receipt) {
+                    return Ok(None);
+                }
+                DIVERGED_SOURCE_CAUSE
+            }
+        };
+        Ok(Some(cause.into()))
     }
 
-    /// Like [`Self::find_divergence`], for a result of [`read_ancestry`]. `receipt_origin` is the commit
-    /// that the last receipt names.
-    fn evaluate_ancestry(
-        &self,
-        source: &Snapshot,
-        origin: &str,
-        receipt_origin: &str,
-        has_ancestor: Option<bool>,
-        lineage: &Lineage,
-    ) -> Option<&'static str> {
-        let has_receipt = |target_id| {
-            lineage.receipts.contains(&CopyReceipt { target_id, origin: receipt_origin.into() })
-        };
-        match has_ancestor {
-            _ if lineage.has_lost_commit(origin) => Some(LOST_COMMIT_CAUSE),
-            Some(true) => None,
-            None if self.location_digest != compute_location_digest(source) => {
-                Some(OTHER_LOCATION_CAUSE)
+    /// Like [`Self::find_divergence`], for a copy without a follower, which repeats no refused request.
+    async fn check_source(&self, source: &Snapshot, may_replace: bool) -> Result<Option<String>> {
+        let Some(origin) = self.get_required_origin(source, may_replace) else { return Ok(None) };
+        match self.find_divergence(source, origin, origin).await {
+            Err(error @ Error::Store(StoreError::Rejected(_))) => {
+                Ok(Some(format!("{UNKNOWN_ANCESTRY_CAUSE}: {error}")))
             }
-            None if self.receipt_target_id.is_none_or(has_receipt) => None,
-            None | Some(false) => Some(DIVERGED_SOURCE_CAUSE),
+            result => result,
         }
     }
 
@@ -171,12 +176,6 @@ fn compute_digest(metadata: &[u8], source_id: u64) -> Vec<u8> {
     xxh3_128_with_seed(metadata, source_id).to_le_bytes().into()
 }
 
-/// Returns whether the volume of `source` has had the commit `origin`, if that is known, and its lineage.
-async fn read_ancestry(source: &Snapshot, origin: &str) -> Result<(Option<bool>, Lineage)> {
-    let volume = source.get_volume();
-    try_join(volume.has_ancestor(source.get_manifest(), origin), volume.read_lineage()).await
-}
-
 /// Fails unless `source` continues from its `commit`, which the replica `target_id` has. `previous` is
 /// a later manifest with that commit's files, if the caller has checked one.
 pub(super) async fn check_continuation(
@@ -191,15 +190,8 @@ pub(super) async fn check_continuation(
         ..CopyRecord::default()
     };
     let origin = previous.map_or_else(|| commit.origin.clone(), Manifest::format_origin);
-    let (has_ancestor, lineage) = read_ancestry(source, &origin).await?;
-    let has_ancestor = source.get_manifest().has_older_commit(&origin).or(has_ancestor);
-    // A receipt is no proof, so it decides only for a source that has not recorded its older writers.
-    if has_ancestor.is_none() && source.get_manifest().has_max_writer_count() {
-        return Err(refuse_followed_source(UNRECORDED_WRITER_CAUSE, commit));
-    }
-    let cause =
-        record.evaluate_ancestry(source, &origin, commit.receipt_origin(), has_ancestor, &lineage);
-    cause.map_or(Ok(()), |cause| Err(refuse_followed_source(cause, commit)))
+    let cause = record.find_divergence(source, &origin, commit.receipt_origin()).await?;
+    cause.map_or(Ok(()), |cause| Err(refuse_followed_source(&cause, commit)))
 }
 
 pub(super) fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
@@ -250,7 +242,7 @@ pub struct CopySource {
     record_condition: Condition,
     may_replace: bool,
     /// Why the source may lack the commit that `last_copy` names.
-    divergence: Option<&'static str>,
+    divergence: Option<String>,
 }
 
 impl CopySource {
@@ -271,10 +263,7 @@ impl CopySource {
     /// Reads the record of the last copy into `target`. Fences no one.
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
         let (last_copy, record_condition) = CopyRecord::read_record(target).await?;
-        let divergence = match last_copy.get_required_origin(&snapshot, may_replace) {
-            Some(origin) => last_copy.find_divergence(&snapshot, origin).await?,
-            None => None,
-        };
+        let divergence = last_copy.check_source(&snapshot, may_replace).await?;
         Ok(Self { snapshot, last_copy, record_condition, may_replace, divergence })
     }
 
@@ -295,7 +284,7 @@ impl CopySource {
     /// Accepts a manifest whose files this copy may replace. For [`Writer::open_if`].
     pub fn check_target(&self, target: &Manifest) -> Result<()> {
         let first_name = Namespace::decode(target)?.files.into_keys().next();
-        let cause = match (first_name, self.divergence) {
+        let cause = match (first_name, &self.divergence) {
             _ if target.volume_id.0 == self.get_source_id() => {
                 "the source and the target are the same volume; `pailfs restore` goes back to an \
                  earlier version"
@@ -405,11 +394,11 @@ impl CopySource {
         let current = ReplacedVersion::find_damage(writer.get_snapshot(), verifies_target).await?;
         let target = current.snapshot.get_manifest();
         // A restore can have replaced the source's version since `open`.
-        if let Some(origin) = self.last_copy.get_required_origin(&snapshot, self.may_replace)
-            && snapshot.get_manifest().sync_version != self.snapshot.get_manifest().sync_version
-            && snapshot.get_volume().read_lineage().await?.has_lost_commit(origin)
+        if snapshot.get_manifest().sync_version != self.snapshot.get_manifest().sync_version
+            && !Namespace::decode(target)?.files.is_empty()
+            && let Some(cause) = self.last_copy.check_source(&snapshot, self.may_replace).await?
         {
-            return Err(refuse_source(LOST_COMMIT_CAUSE));
+            return Err(refuse_source(&cause));
         }
         let mut files = derive_namespace(snapshot.get_manifest())?;
         // The source can be a copy of the target.

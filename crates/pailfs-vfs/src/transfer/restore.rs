@@ -4,21 +4,17 @@
 
 use std::future::ready;
 use std::pin::pin;
-use std::time::Duration;
 
 use futures::{Stream, TryStreamExt};
 use pailfs_engine::format::{ChunkRef, Manifest};
 use pailfs_engine::{ChunkKey, Error, IndexDifference, Result, Snapshot, Writer};
-use tokio::time::timeout;
 
 use super::Progress;
 use super::chunk_output::ChunkOutput;
 use super::join::join_by_index;
+use super::repair_plan::ignore_damage;
 use super::replace::{ChunkSource, FilePlan, ReplacedVersion, Replacement, plan_files};
 use crate::Namespace;
-
-/// A chunk that takes longer counts as damaged. MinIO throttles each read of a damaged object.
-const DROPPED_CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A snapshot whose files replace those of a writer's version.
 pub struct RestoreSource {
@@ -44,19 +40,19 @@ impl RestoreSource {
         Ok(())
     }
 
-    /// Downloads the chunks that the snapshot has and `other` lacks. Returns false after a timeout.
+    /// Downloads the chunks that the snapshot has and `other` lacks. Returns false if one is damaged.
     async fn read_differences(&self, other: &Snapshot) -> Result<bool> {
-        let replaced = ReplacedVersion::assume_intact(other.clone());
+        let (volume, replaced) =
+            (other.get_volume(), ReplacedVersion::assume_intact(other.clone()));
         for plan in plan_files(self, &self.namespace, other)?.0.into_values() {
             let difference = self.compare_file(plan, &replaced);
             let changes = self.scan_changes(plan, &replaced, &difference);
             let mut chunks = pin!(self.snapshot.download_in_order(changes));
             loop {
-                let Ok(chunk) = timeout(DROPPED_CHUNK_TIMEOUT, chunks.try_next()).await else {
-                    return Ok(false);
-                };
-                if chunk?.is_none() {
-                    break;
+                match volume.isolate_object_failure("of a chunk", chunks.try_next()).await? {
+                    Ok(Some(_)) => {}
+                    Ok(None) => break,
+                    Err(_) => return Ok(false),
                 }
             }
         }
@@ -69,7 +65,9 @@ impl RestoreSource {
         let [restored_version, replaced_version] =
             [restored, &replaced].map(|snapshot| snapshot.get_manifest().sync_version);
         let read_dropped_chunks = async { Self::new(replaced)?.read_differences(restored).await };
-        if replaced_version <= restored_version || matches!(read_dropped_chunks.await, Ok(true)) {
+        if replaced_version <= restored_version
+            || ignore_damage(read_dropped_chunks.await)? == Some(true)
+        {
             return Ok(());
         }
         restored.get_volume().record_lost_versions(restored_version, replaced_version).await

@@ -15,7 +15,8 @@ use pailfs_engine::format::{
     ChunkRef, ContentHash, DormancyRecord, Envelope, FollowerRecord, Format, HashSeed, Heartbeat,
     HeartbeatRequest, HistorySummary, Index, Key, LeaseRecord, Lineage, LogIndex, MAX_CHUNK_BYTES,
     Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord, OwnerRecord,
-    PinRecord, SnapshotSummary, Table, TakeoverNotice, Value, VolumeId, WriterId, decode_chunk,
+    PinRecord, SnapshotSummary, Table, TakeoverNotice, Value, VolumeId, WriterId, WriterLog,
+    decode_chunk,
 };
 use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
 use pailfs_vfs::Namespace;
@@ -94,7 +95,7 @@ fn check_decoded_manifest(manifest: &Manifest) {
     check_version_counter(manifest.get_visible_version().0);
     manifest.find_author();
     for epoch in manifest.epoch.0.saturating_sub(4)..manifest.epoch.0 {
-        manifest.has_older_commit(&format!("{:020}-{}-{}", 1, Epoch(epoch), WriterId(2)));
+        manifest.continues_from(&Manifest { epoch: Epoch(epoch), ..Manifest::default() });
     }
     let own_object_id =
         ObjectId { epoch: manifest.epoch, ..super::samples::build_chunk(0).location.object_id };
@@ -228,6 +229,7 @@ pub fn check_record(payload: &[u8]) -> bool {
     decode_payload::<PinRecord>(payload).is_some()
         | decode_payload::<FollowerRecord>(payload).is_some()
         | decode_payload::<Lineage>(payload).is_some()
+        | decode_payload::<WriterLog>(payload).is_some()
         | decode_payload::<OwnerRecord>(payload).is_some()
         | decode_payload::<DormancyRecord>(payload).is_some()
 }

@@ -1,0 +1,7 @@
+//! The commands that back up and recover a volume, with faults of the store, on Tokio's paused clock.
+
+#![allow(clippy::unwrap_used)]
+
+mod bucket;
+mod commands;
+mod copy;
