@@ -1,7 +1,10 @@
 """`pailfs promote`, and the way back to the first region."""
 
 import re
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from textwrap import dedent
 
 from e2e.commands import run_expecting_error
 from e2e.replication import assert_refusal, insert_row
@@ -124,6 +127,103 @@ def test_way_back_to_the_first_region(regions, writer):
         for version in (east_version, west_version, kept_version):
             assert count_rows(reader, min_version=version) == 6
         assert_refusal(reader, lost_version)
+
+
+def switch_to(regions, follower, name):
+    """Promotes `name` once it has the last version of the other volume, which has no writer."""
+    follower.wait_for_version(regions.get_status("west" if name == "east" else "east")["version"])
+    regions.promote_replica(name)
+    assert "has been promoted" in follower.wait_for_failure()
+
+
+def test_restarted_follower_keeps_the_commits_of_a_promoted_volume(regions, writer):
+    writer.close()
+    reverse = {"source": "west", "target": "east"}
+    switch_to(regions, regions.start_follower(), "west")
+    switch_to(regions, regions.start_follower("--replace", **reverse), "east")
+    # A drill promotes `west` again, and a supervisor restarts the follower of the way back.
+    switch_to(regions, regions.start_follower(), "west")
+    with regions.open_writer("east") as production:
+        insert_row(production)
+    for options in (["--replace"], ["--replace", "--discard-version=1"]):
+        message = regions.start_follower(*options, **reverse).wait_for_failure()
+        assert "lacks its commits" in message
+    assert count_rows(regions.open_writer("east")) == 2
+
+    options = re.search(r"--replace --discard-version \d+", message)[0].split()
+    version = regions.get_status()["version"]
+    regions.start_follower(*options, "--fence-writer", **reverse).wait_for_version(version)
+    assert count_rows(regions.open_reader("east"), min_version=version) == 1
+
+
+def test_way_back_keeps_a_commit_that_the_source_has_lost_by_damage(regions, writer):
+    follower, west = regions.start_follower(), regions.stores["west"]
+    follower.wait_for_version(writer.version)
+    regions.run_command("snapshot create", "intact")
+    follower.stop()
+    intact_keys = set(west.list_objects("volume/logs/"))
+    writer.execute("CREATE TABLE orders AS SELECT hash(range) FROM range(300000)")
+    writer.close()
+    switch_to(regions, regions.start_follower(), "west")
+    for key in set(west.list_objects("volume/logs/")) - intact_keys:
+        west.delete_object(key)
+    regions.run_command("restore", "intact")
+
+    reverse = {"source": "west", "target": "east"}
+    for options in ([], ["--replace"]):
+        message = regions.start_follower(*options, **reverse).wait_for_failure()
+        assert "damaged" in message
+    assert count_rows(regions.open_reader("east"), "orders") == 300000
+    options = re.search(r"--replace --discard-version \d+", message)[0].split()
+    regions.start_follower(*options, **reverse).wait_for_version(regions.get_status()["version"])
+
+
+def test_standby_opens_after_an_undone_drill(regions, writer):
+    regions.start_follower().wait_for_version(writer.version)
+    promotion_version = regions.promote_replica()["version"]
+    regions.open_writer().execute("INSERT INTO items VALUES (-1), (-2), (-3)")
+    with ThreadPoolExecutor() as executor:
+        standby = executor.submit(regions.open_writer, if_active="wait")
+        filters = {"client": "reader", "operation": "PutObject", "key_contains": "heartbeat"}
+        wait_for_requests(regions.stores["west"], 2, **filters)
+        options = ["--replace", "--fence-writer", f"--undo-promotion={promotion_version}"]
+        follower = regions.start_follower(*options)
+        follower.wait_for_version(insert_row(writer))
+        wait_for_requests(regions.stores["west"], 4, client="reader", key_contains="heartbeat")
+        assert not standby.done()
+        regions.promote_replica()
+        assert count_rows(standby.result()) == 2
+
+
+def test_versions_of_the_source_stay_readable_after_a_drill(regions, writer):
+    regions.stores["west"].set_network(latency_ms=(0, 0))
+    follower = regions.start_follower()
+    versions = [follower.wait_for_version(writer.version)["version"]]
+    promotion_version = regions.promote_replica()["version"]
+    with regions.open_writer() as drill_writer:
+        # The drill has most segments of the commit journal.
+        while len(regions.stores["west"].list_objects("volume/commits/")) < 6:
+            insert_row(drill_writer)
+    follower = regions.start_follower("--replace", f"--undo-promotion={promotion_version}")
+    versions += [follower.wait_for_version(insert_row(writer))["version"] for _ in range(3)]
+    regions.promote_replica()
+    for row_count, version in enumerate(versions, 1):
+        assert count_rows(regions.open_reader(at_version=version)) == row_count
+
+
+def test_forked_reader_of_an_earlier_version_works_after_the_promotion(regions, writer):
+    regions.start_follower().wait_for_version(writer.version)
+    regions.run_command("snapshot create", "report")
+    regions.promote_replica()
+    script = f"""
+        import os, pailfs
+        reader = pailfs.open_reader({regions.urls["west"]!r}, profile="west", snapshot="report")
+        if os.fork() == 0:
+            print(reader.execute("SELECT count(*) FROM items").fetchone()[0], flush=True)
+            os._exit(0)
+        os.wait()
+    """
+    assert subprocess.check_output([sys.executable, "-c", dedent(script)], timeout=120) == b"1\n"
 
 
 def test_standby_opens_after_the_promotion(regions, writer):

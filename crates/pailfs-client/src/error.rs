@@ -42,6 +42,9 @@ pub enum ErrorKind {
     /// The volume has a live writer, which the caller did not ask to fence.
     #[error("writer active")]
     WriterActive,
+    /// A follower has given the volume other files, under a version that is not above the client's.
+    #[error("daemon failed")]
+    SeriesReplaced,
 }
 
 /// A failure, with a message for the user.

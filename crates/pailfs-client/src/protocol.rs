@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 16;
+pub const PROTOCOL_VERSION: u32 = 17;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -362,8 +362,14 @@ pub struct Freshness {
     pub volume_id: u64,
     /// The latest version.
     pub version: u64,
-    /// The volume's first version in the series of `version`.
-    pub first_version: u64,
+    /// Identifies the history that `version` counts. A follower's first sync and a promotion change it.
+    pub series_id: u64,
+    /// The volume's first version in the series of `version`. `None` while a follower is replacing that
+    /// series, so that no number can be compared with `version`.
+    pub first_version: Option<u64>,
+    /// Whether a follower has taken the volume over, and has published no sync yet. The staleness then
+    /// refers to its source, so no earlier report is valid.
+    pub is_awaiting_first_copy: bool,
     /// Whether the store answers requests.
     pub is_reachable: bool,
     /// How long ago the newest of the failed polls was sent.
@@ -403,6 +409,8 @@ pub struct SnapshotInfo {
     pub volume_id: u64,
     /// The version of the sync that the snapshot shows.
     pub version: u64,
+    /// See [`Freshness::series_id`].
+    pub series_id: u64,
     /// The writer that made that sync.
     pub writer_id: u64,
     /// False if `writer_id` is only the oldest writer that the manifest still records.

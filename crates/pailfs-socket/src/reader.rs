@@ -31,6 +31,9 @@ async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Resul
         Err(Error { kind: ErrorKind::SnapshotExpired, message }) => {
             Err(Error::new(ErrorKind::StaleSnapshot, message))
         }
+        Err(Error { message, .. }) if snapshots.get_reader().is_series_replaced() => {
+            Err(Error::new(ErrorKind::SeriesReplaced, message))
+        }
         result => Ok(result?.version.0),
     }
 }
@@ -39,12 +42,20 @@ fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Durati
     let failed_poll_time = snapshots.get_reader().get_failed_poll_time();
     let follower_outage = snapshots.find_follower_outage();
     let now = server.config.volume.get_time();
-    let (freshness, latest) = (snapshots.get_freshness(), snapshots.get_latest_snapshot());
+    let (freshness, directory) = loop {
+        let (freshness, directory) = (snapshots.get_freshness(), snapshots.get_latest());
+        if freshness.version == directory.version {
+            break (freshness, directory);
+        }
+    };
+    let latest = snapshots.get_latest_snapshot();
     let staleness = freshness.staleness_seconds.iter();
     Freshness {
         volume_id: latest.get_manifest().volume_id.0,
         version: freshness.version.0,
-        first_version: snapshots.get_latest().first_version.0,
+        series_id: directory.series_id,
+        first_version: (!directory.is_replacing_series()).then_some(directory.first_version.0),
+        is_awaiting_first_copy: snapshots.is_awaiting_first_copy(),
         is_reachable: snapshots.get_reader().is_store_reachable(),
         follower_outage_age: follower_outage.map(|outage| now - outage.polled_at),
         failed_poll_age: failed_poll_time.map(|time| now - time),
@@ -179,6 +190,7 @@ fn insert_snapshot(
     Ok(SnapshotInfo {
         volume_id: manifest.volume_id.0,
         version: directory.version.0,
+        series_id: directory.series_id,
         writer_id: writer_id.0,
         is_writer_exact,
         files: directory.namespace.files.iter().map(describe_file).collect(),

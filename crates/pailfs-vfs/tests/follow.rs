@@ -47,8 +47,13 @@ impl Regions {
     ) -> Result<(), Error> {
         let source = self.connect_source();
         let (manifest, _) = source.read_manifest().await?;
-        let options =
-            Follower::build_target_options(&source, "url", &manifest, Options::default())?;
+        let options = Follower::build_target_options(
+            &source,
+            "url",
+            &manifest,
+            FollowOptions::default(),
+            Options::default(),
+        )?;
         let target = self.target.connect_with_options(options);
         let options = FollowOptions { fences_writer: true, ..FollowOptions::default() };
         let follower = Follower::new(source, target, options);

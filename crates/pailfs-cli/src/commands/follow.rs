@@ -33,8 +33,8 @@ pub struct FollowArguments {
     /// With --follow and --replace, discard the commits of a target that was promoted at this version
     #[arg(long, value_name = "VERSION", requires_all = ["follow", "replace"])]
     pub undo_promotion: Option<u64>,
-    /// With --follow and --replace, discard the commits of a replica at this version, whose source was
-    /// recreated or rolled back
+    /// With --follow and --replace, discard the commits of a target at this version, which was promoted, or
+    /// whose source was recreated, rolled back or damaged
     #[arg(long, value_name = "VERSION", requires_all = ["follow", "replace"])]
     pub discard_version: Option<u64>,
 }
@@ -59,8 +59,13 @@ async fn create_follower(endpoints: &Endpoints<'_>, options: FollowOptions) -> R
         sleep(RETRY_DELAY).await;
     };
     let (source_url, volume_options) = (parse_url(source_url)?, transfer.transfer.build_options()?);
-    let volume_options =
-        Follower::build_target_options(source, &source_url.to_string(), &manifest, volume_options)?;
+    let volume_options = Follower::build_target_options(
+        source,
+        &source_url.to_string(),
+        &manifest,
+        options.clone(),
+        volume_options,
+    )?;
     let target = connect_with_options(target_url, *target_profile, volume_options).await;
     Ok(Follower::new(source.clone(), target.context("invalid target")?, options))
 }

@@ -23,7 +23,7 @@ pub struct Arguments {
 }
 
 fn describe_promotion(url: &str, report: &PromotionReport) -> String {
-    let Replication { source_url, commit, promotion_version } = &report.replication;
+    let Replication { source_url, commit, promotion_version, .. } = &report.replication;
     let (source_url, version) = (source_url.escape_debug(), promotion_version.unwrap_or_default());
     let action = if report.is_new { "promoted" } else { "had already promoted" };
     let heading = format!("{action} {url} at version {version}");
@@ -49,7 +49,7 @@ pub async fn run_promote(Arguments { url, json }: Arguments) -> Result<()> {
     if !json {
         return print_text(describe_promotion(&url, &report));
     }
-    let Replication { source_url, commit, promotion_version } = &report.replication;
+    let Replication { source_url, commit, promotion_version, .. } = &report.replication;
     print_text(format_json(&json!({
         "version": promotion_version,
         "source_url": source_url,

@@ -11,6 +11,7 @@ use crate::wal::{CheckpointId, FileSource};
 /// The files of one version, as far as the next advance compares them.
 pub(super) struct RecordedVersion {
     version: u64,
+    series_id: u64,
     /// `None` if the manifest no longer records it.
     writer_id: Option<u64>,
     checkpoint: CheckpointId,
@@ -48,6 +49,7 @@ impl RecordedVersion {
             });
         Ok(Self {
             version: info.version,
+            series_id: info.series_id,
             writer_id: info.is_writer_exact.then_some(info.writer_id),
             checkpoint: checkpoint.clone(),
             wals: wals.collect::<Result<_>>()?,
@@ -98,6 +100,8 @@ impl PendingStep {
             ..Step::default()
         };
         match previous {
+            // A summary has the numbers of its own series, and that series can have changed any table.
+            Some(previous) if previous.series_id != next.series_id => {}
             Some(previous) if previous.checkpoint.get_headers() == checkpoint.get_headers() => {
                 let has_same_writer = previous.checkpoint == next.checkpoint;
                 if (has_same_writer || previous.is_identified_by_bytes())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_client::protocol::Request;
-use pailfs_client::{Error, ErrorKind, InterruptCheck, Result};
+use pailfs_client::{Error, ErrorKind, FreshnessReport, InterruptCheck, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard, ReentrantMutex};
 use serde::Serialize;
 
@@ -66,6 +66,20 @@ pub(super) struct State {
     pub is_dormant: bool,
 }
 
+impl State {
+    /// Records the daemon's reply to a request for its freshness, and returns it.
+    pub fn record_reply(&mut self, reply: Result<FreshnessReport>) -> Result<FreshnessReport> {
+        match &reply {
+            Ok(report) => self.freshness.record_report(report),
+            Err(error) if error.kind == ErrorKind::SeriesReplaced => {
+                self.freshness.revoke_reports()
+            }
+            Err(_) => {}
+        }
+        reply
+    }
+}
+
 /// What a reader has done since it was attached.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct ReaderStatus {
@@ -112,11 +126,16 @@ impl Follower {
         let arrived_at = read_clock();
         let source = Arc::new(Source::connect(options.command.clone(), check_interrupt)?);
         // Neither needs a round trip if nothing has been committed: a new daemon has just polled.
-        let request = match source.get_session().get_stored_version() {
-            Some(min_version) => Request::Poll { min_version, max_staleness: Duration::MAX },
-            None => Request::Poll { min_version: 0, max_staleness: read_clock() - arrived_at },
+        let poll = |max_staleness| {
+            source.request_freshness(&Request::Poll { min_version: 0, max_staleness })
         };
-        let report = source.request_freshness(&request)?;
+        let mut report = poll(Duration::MAX)?;
+        let version = report.freshness.version;
+        if (source.get_session().get_stored_version())
+            .is_none_or(|stored| stored > version || is_foreign_version(stored, version))
+        {
+            report = poll(read_clock() - arrived_at)?;
+        }
         let (url, requested) = (&options.command.url, options.database.as_deref());
         let database = choose_existing_database(url, &*source.open_snapshot()?, requested)?;
         let mut state = State { last_request_at: read_clock(), ..State::default() };
@@ -300,8 +319,7 @@ impl Follower {
         });
         state.waiter_count -= 1;
         state.last_request_at = read_clock();
-        let report = report?;
-        state.freshness.record_report(&report);
+        let report = state.record_reply(report)?;
         let version = report.freshness.version;
         if is_foreign_version(min_version, version) {
             // The daemon fails the poll unless `version` has the commit of `min_version`.
@@ -362,7 +380,7 @@ impl Follower {
 /// Fails a request for `min_version` that has waited in an outage, in which no replica advances.
 fn check_outage_wait(state: &State, min_version: u64, arrived_at: Duration) -> Result<()> {
     let (version, now) = (state.status.version, read_clock());
-    if version >= min_version
+    if version >= state.freshness.find_required_version(min_version)
         || !state.freshness.is_outage(now)
         || !state.freshness.has_outage_continued(arrived_at)
         || now < arrived_at + OUTAGE_WAIT_TIMEOUT

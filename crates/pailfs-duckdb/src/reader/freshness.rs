@@ -56,8 +56,12 @@ fn refuse_staleness(
 pub(super) struct FreshnessLog {
     /// The daemon's latest version.
     pub latest_version: u64,
-    /// The volume's first version in the series of `latest_version`.
-    first_version: u64,
+    /// The series of `latest_version`. `None` before the first report.
+    series_id: Option<u64>,
+    /// A lower version can belong to an earlier series, and so meets no `min_version`.
+    min_series_version: u64,
+    /// The volume's first version in the series of `latest_version`, if numbers can be compared with it.
+    first_version: Option<u64>,
     /// Each version includes every sync that completed before its time.
     confirmations: BTreeMap<u64, Duration>,
     last_report_at: Duration,
@@ -76,6 +80,18 @@ pub(super) struct FreshnessLog {
 impl FreshnessLog {
     pub fn record_report(&mut self, report: &FreshnessReport) {
         let FreshnessReport { freshness, measured_at } = report;
+        if self.series_id.is_some_and(|series_id| series_id != freshness.series_id) {
+            // The source accepts a new series only at a higher version, so this reply is a late one.
+            if freshness.version < self.latest_version {
+                return;
+            }
+            self.min_series_version = freshness.version;
+            self.confirmations.clear();
+        }
+        self.series_id = Some(freshness.series_id);
+        if freshness.is_awaiting_first_copy {
+            self.confirmations.clear();
+        }
         for &(version, staleness) in &freshness.staleness {
             let confirmed_at = self.confirmations.entry(version).or_default();
             *confirmed_at = measured_at.saturating_sub(staleness).max(*confirmed_at);
@@ -101,10 +117,22 @@ impl FreshnessLog {
         }
     }
 
+    /// Makes each later request ask the daemon, which has reported that the series was replaced.
+    pub fn revoke_reports(&mut self) {
+        self.confirmations.clear();
+        (self.first_version, self.outage_reported_at, self.follower_outage_at) = (None, None, None);
+    }
+
+    /// Returns the lowest version that is known to have the commit `min_version` of the current series.
+    pub fn find_required_version(&self, min_version: u64) -> u64 {
+        if min_version == 0 { 0 } else { min_version.max(self.min_series_version) }
+    }
+
     /// Whether only the daemon can decide if `newest_version` has the commit `min_version`.
     pub fn needs_version_check(&self, min_version: u64, newest_version: u64) -> bool {
         is_foreign_version(min_version, newest_version)
-            || (min_version != 0 && !is_own_version(min_version, self.first_version))
+            || (min_version != 0
+                && !self.first_version.is_some_and(|first| is_own_version(min_version, first)))
     }
 
     /// Forgets the versions before `current_version`, except those that `is_used` selects.
@@ -165,7 +193,7 @@ impl FreshnessLog {
         requirements: Requirements,
         arrived_at: Duration,
     ) -> Result<bool> {
-        if version < requirements.min_version {
+        if version < self.find_required_version(requirements.min_version) {
             return Ok(false);
         }
         let staleness = self.get_staleness(version, arrived_at);
@@ -233,7 +261,9 @@ mod tests {
             volume_id: 1,
             version: 7,
             is_reachable,
-            first_version: 0,
+            series_id: 1,
+            first_version: Some(0),
+            is_awaiting_first_copy: false,
             follower_outage_age: None,
             failed_poll_age: (!is_reachable).then_some(Duration::ZERO),
             staleness: vec![(7, Duration::from_secs(staleness))],

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use pailfs_client::protocol::Request;
+use pailfs_client::protocol::{Freshness, Request, SnapshotInfo};
 use pailfs_client::{
     DaemonCommand, DaemonRole, Error, ErrorKind, FreshnessReport, InterruptCheck, Result, Session,
     Snapshot,
@@ -24,6 +24,12 @@ const STRICT_RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 /// Such a request waits at least this long, since the outage can have just ended.
 const MIN_RESTART_WAIT: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SeriesVersion {
+    version: u64,
+    series_id: u64,
+}
+
 pub(super) struct Source {
     command: DaemonCommand,
     check_interrupt: InterruptCheck,
@@ -35,6 +41,8 @@ pub(super) struct Source {
     restart_began_at: Mutex<Option<Duration>>,
     /// The first volume id and version that a daemon reported.
     first_state: OnceLock<(u64, u64)>,
+    /// The highest version that a daemon has reported, and its series.
+    newest_version: Mutex<Option<SeriesVersion>>,
     snapshots: Mutex<Vec<Weak<Snapshot>>>,
     is_closed: AtomicBool,
 }
@@ -48,6 +56,7 @@ impl Source {
             reconnection: Mutex::default(),
             restart_began_at: Mutex::default(),
             first_state: OnceLock::new(),
+            newest_version: Mutex::default(),
             snapshots: Mutex::default(),
             is_closed: AtomicBool::new(false),
         })
@@ -110,10 +119,13 @@ impl Source {
         request: &Request,
         timeout: Duration,
     ) -> Result<FreshnessReport> {
+        let known = *self.newest_version.lock();
         let report = self.call_with_timeout(timeout, |session| {
             session.request_freshness(request, read_clock())
         })?;
-        self.check_identity(report.freshness.volume_id, report.freshness.version)?;
+        let Freshness { volume_id, version, series_id, .. } = report.freshness;
+        self.check_identity(volume_id, version)?;
+        self.check_series(SeriesVersion { version, series_id }, known)?;
         Ok(report)
     }
 
@@ -184,9 +196,12 @@ impl Source {
 
     /// Retains the latest snapshot of the last session's daemon. Later daemons reopen it.
     pub fn open_snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>> {
+        let known = *self.newest_version.lock();
         let snapshot = self.get_session().open_snapshot()?;
         let snapshot = snapshot
             .ok_or_else(|| Error::new(ErrorKind::DaemonFailed, "the daemon is not a reader's"))?;
+        let SnapshotInfo { version, series_id, .. } = *snapshot.get_info();
+        self.check_series(SeriesVersion { version, series_id }, known)?;
         self.register_snapshot(snapshot)
     }
 
@@ -223,6 +238,25 @@ impl Source {
             _ => return Ok(()),
         };
         Err(Error::new(ErrorKind::DaemonFailed, message))
+    }
+
+    /// Fails if `reported` has another series than `known`, which preceded its request, and no higher number.
+    /// The reader's versions thus increase across series, also with a daemon that has not seen the earlier one.
+    fn check_series(&self, reported: SeriesVersion, known: Option<SeriesVersion>) -> Result<()> {
+        if let Some(known) = known
+            && known.series_id != reported.series_id
+            && known.version >= reported.version
+        {
+            let message = format!(
+                "{} now has version {} of another history, which is not above its earlier version {}, so \
+                 open it again",
+                self.command.url, reported.version, known.version
+            );
+            return Err(Error::new(ErrorKind::SeriesReplaced, message));
+        }
+        let mut newest_version = self.newest_version.lock();
+        *newest_version = newest_version.max(Some(reported));
+        Ok(())
     }
 
     /// Ends the session and its blocked calls, permanently.

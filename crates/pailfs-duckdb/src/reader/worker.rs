@@ -167,8 +167,8 @@ impl Worker {
             Request::WaitForChange { version }
         };
         drop(state);
-        let report = self.follower.source.request_freshness(&request)?;
-        self.follower.state.lock().freshness.record_report(&report);
+        let report = self.follower.source.request_freshness(&request);
+        self.follower.state.lock().record_reply(report)?;
         self.follower.state_changed.notify_all();
         Ok(())
     }

@@ -21,6 +21,10 @@ pub struct Replication {
     /// The version that `pailfs promote` has published. Without one, the volume is a replica.
     #[prost(uint64, optional, tag = "3")]
     pub promotion_version: Option<u64>,
+    /// Whether the follower is about to replace files that are no version of its source, and whose numbers
+    /// therefore say nothing about that source's. Its first sync clears this.
+    #[prost(bool, tag = "4")]
+    pub is_replacing_series: bool,
 }
 
 /// One sync of a replica's source.
@@ -54,6 +58,10 @@ pub struct SourceCommit {
     /// this replica, which is that of this sync or of an earlier one.
     #[prost(string, optional, tag = "9")]
     pub receipt_origin: Option<String>,
+    /// Replaces `source_id` in [`Manifest::get_series_id`], once the replica has discarded commits of that
+    /// source, which can use their numbers again.
+    #[prost(fixed64, optional, tag = "10")]
+    pub series_id: Option<u64>,
 }
 
 /// How current a replica is. Its follower replaces the record each second, by a conditional PUT.
@@ -99,6 +107,11 @@ impl Manifest {
         self.replication.as_ref().filter(|replication| replication.promotion_version.is_none())
     }
 
+    /// Returns the version of the volume's promotion, unless it has become a replica again.
+    pub fn get_promotion_version(&self) -> Option<u64> {
+        self.replication.as_ref()?.promotion_version
+    }
+
     /// Returns the source's sync whose files a replica has.
     pub fn get_source_commit(&self) -> Option<&SourceCommit> {
         self.get_replica_state()?.commit.as_ref()
@@ -112,6 +125,24 @@ impl Manifest {
             Some(_) if self.metadata.is_empty() => Version(0),
             _ => self.sync_version,
         }
+    }
+
+    /// Identifies the history that [`Self::get_visible_version`] counts. It changes with a follower's first
+    /// sync and with a promotion. A higher version with another id need not include a lower one.
+    pub fn get_series_id(&self) -> u64 {
+        let commit = self.get_source_commit();
+        commit.map_or(self.volume_id.0, |commit| commit.series_id.unwrap_or(commit.source_id))
+    }
+
+    /// See [`Replication::is_replacing_series`].
+    pub fn is_replacing_series(&self) -> bool {
+        self.get_replica_state().is_some_and(|state| state.is_replacing_series)
+    }
+
+    /// Whether the volume is a replica that has no sync of its current source yet.
+    pub fn is_awaiting_first_copy(&self) -> bool {
+        (self.get_replica_state())
+            .is_some_and(|state| state.commit.is_none() || state.is_replacing_series)
     }
 
     /// Returns the writer of the last sync, which is the source's in a replica, and whether it is
@@ -131,8 +162,7 @@ impl Manifest {
     /// Whether `version` can be one that the first follower has skipped at its takeover. Those numbers
     /// include the source's, which must not select the files that the volume had before.
     pub(crate) fn may_have_skipped(&self, version: Version) -> bool {
-        version > self.sync_version
-            && self.get_replica_state().is_some_and(|state| state.commit.is_none())
+        version > self.sync_version && self.is_awaiting_first_copy()
     }
 
     /// Fails if the volume is a replica, which only its follower may write.

@@ -1,7 +1,7 @@
 //! Finding versions in the journal. Nothing here takes a lease.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use futures::future::try_join;
@@ -136,28 +136,55 @@ impl JournalListing {
             .filter(|manifest| manifest.version >= version && !manifest.may_have_skipped(version)))
     }
 
-    /// Returns the last manifest in which a replica has had `version` of its source. Keys do not show those
-    /// versions, so this is a binary search for the oldest segment that ends with a later state.
+    /// Returns the last manifest in which a replica has had `version` of its source. Each follower of another
+    /// series has set [`Manifest::first_version`], and only the versions between two of those are in order.
     async fn find_source_version(
         &self,
         volume: &Volume,
         version: Version,
     ) -> Result<Option<Manifest>> {
-        let is_later = |manifest: Manifest| {
-            manifest.replication.is_some_and(|replication| {
-                replication.promotion_version.is_some()
-                    || replication.commit.is_some_and(|commit| commit.version > version.0)
-            })
-        };
-        let (mut low, mut high) = (0, self.names.len());
-        while high - low > 1 {
-            let middle = low.midpoint(high);
-            let (_, manifest) = self.read_segment(volume, &self.names[middle]).await?;
-            if manifest.is_some_and(is_later) { low = middle } else { high = middle }
-        }
         let has_version =
             |m: &Manifest| m.get_source_commit().is_some_and(|c| c.version == version.0);
-        self.search_segment(volume, &self.names[low], has_version).await
+        let mut remaining = &self.names[..];
+        while let Some(newest) = remaining.first() {
+            let (_, manifest) = self.read_segment(volume, newest).await?;
+            let first_version = manifest.and_then(|manifest| manifest.first_version);
+            let count =
+                remaining.partition_point(|name| Some(name.origin.version) >= first_version);
+            let (names, older) = remaining.split_at(count.max(1));
+            let index = self.find_first_later_segment(volume, names, version).await?;
+            // The oldest segment also has the end of the earlier series.
+            for index in BTreeSet::from([index, names.len() - 1]) {
+                let found = self.search_segment(volume, &names[index], has_version).await?;
+                if found.is_some() {
+                    return Ok(found);
+                }
+            }
+            remaining = older;
+        }
+        Ok(None)
+    }
+
+    /// Returns the index of the oldest of `names` that ends after the source's `version`, or 0. Keys do not
+    /// show the source's versions, so this is a binary search.
+    async fn find_first_later_segment(
+        &self,
+        volume: &Volume,
+        names: &[SegmentName],
+        version: Version,
+    ) -> Result<usize> {
+        let is_later = |manifest: Manifest| {
+            let commit = manifest.get_source_commit().filter(|_| !manifest.is_replacing_series());
+            manifest.get_promotion_version().is_some()
+                || commit.is_some_and(|commit| commit.version > version.0)
+        };
+        let (mut low, mut high) = (0, names.len());
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            let (_, manifest) = self.read_segment(volume, &names[middle]).await?;
+            if manifest.is_some_and(is_later) { low = middle } else { high = middle }
+        }
+        Ok(low)
     }
 
     /// Returns the last manifest of the newest commit at or before `time`.

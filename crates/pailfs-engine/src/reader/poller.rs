@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::Head;
+use super::{Head, Reader};
 use crate::format::Manifest;
 use crate::keys::MANIFEST_KEY;
 use crate::lease::{Lease, LeaseTerm};
@@ -61,6 +61,8 @@ pub(super) struct PollState {
     pub manifest_error: Option<Error>,
     /// Set once the store's manifest did not continue from the head. A missing one can come back.
     pub has_diverged: bool,
+    /// Whether it did continue, and has diverged only by a follower's lower version of another series.
+    pub is_series_replaced: bool,
     /// The number of polls that the store has answered.
     pub answered_count: u64,
     /// The number of polls that have failed since the last answered one.
@@ -77,6 +79,14 @@ pub(super) struct PollState {
     pub is_store_full: bool,
     /// Until this time, the lease from before that refusal still protects each provisional term.
     pub lease_ends_at: Duration,
+}
+
+impl Reader {
+    /// Whether a follower has published other files under a version that is not above the head's. The
+    /// reader then never advances again, although the volume is intact.
+    pub fn is_series_replaced(&self) -> bool {
+        self.0.state.lock().is_series_replaced
+    }
 }
 
 impl Poller {
@@ -342,9 +352,10 @@ impl Poller {
         let reply = self.volume.poll_manifest(store, &known.etag).await?;
         if let Some((manifest, _)) = &reply {
             let known = known.snapshot.get_manifest();
-            let descent = manifest
-                .check_descent(known.get_origin())
-                .and_then(|()| manifest.check_visible_order(known));
+            let descent = manifest.check_descent(known.get_origin()).and_then(|()| {
+                let order = manifest.check_visible_order(known);
+                order.inspect_err(|_| self.state.lock().is_series_replaced = true)
+            });
             descent.inspect_err(|_| self.state.lock().has_diverged = true)?;
         }
         Ok(reply)

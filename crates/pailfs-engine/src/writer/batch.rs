@@ -133,7 +133,7 @@ impl<'a> EditBuilder<'a> {
             if let Some(replication) =
                 manifest.replication.as_mut().filter(|_| source_commit.is_some())
             {
-                replication.commit = source_commit;
+                (replication.commit, replication.is_replacing_series) = (source_commit, false);
             }
             manifest.sync_version = manifest.version;
         });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_duckdb::version_series::{find_first_version, is_own_version, is_same_series};
+use pailfs_engine::format::Manifest;
 use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::Xxh3;
@@ -25,6 +26,8 @@ pub struct SnapshotDirectory {
     pub version: Version,
     /// The first version in the series of `version`. Earlier numbers can be another volume's.
     pub first_version: Version,
+    /// The [`Manifest::get_series_id`] of that sync.
+    pub series_id: u64,
     /// The files.
     pub namespace: Namespace,
     /// `None` once the snapshot is released.
@@ -45,6 +48,7 @@ impl SnapshotDirectory {
         Ok(Self {
             version,
             first_version: Version(find_first_version(version.0, first_versions)),
+            series_id: manifest.get_series_id(),
             namespace,
             snapshot: RwLock::new(Some(snapshot)),
             pinned_manifests: Mutex::default(),
@@ -52,8 +56,21 @@ impl SnapshotDirectory {
         })
     }
 
+    /// Whether the manifest meets `predicate`. A rebase can change the result.
+    pub(super) fn matches_manifest(&self, predicate: fn(&Manifest) -> bool) -> bool {
+        self.snapshot.read().as_ref().is_some_and(|snapshot| predicate(snapshot.get_manifest()))
+    }
+
+    /// Whether a follower is about to replace these files, whose numbers its source can have too.
+    pub fn is_replacing_series(&self) -> bool {
+        self.matches_manifest(Manifest::is_replacing_series)
+    }
+
     /// Returns the versions in the series of `version` that this snapshot or its source has had.
     fn find_version_range(&self, version: u64) -> Option<RangeInclusive<u64>> {
+        if self.is_replacing_series() {
+            return None;
+        }
         if is_same_series(self.version.0, version) {
             return Some(self.first_version.0..=self.version.0);
         }
@@ -74,6 +91,12 @@ impl SnapshotDirectory {
     /// Returns why the snapshot lacks `min_version`, if that is a version of another volume.
     pub fn describe_missing_source_version(&self, min_version: u64) -> Option<String> {
         let version = self.version;
+        if min_version != 0 && self.is_replacing_series() {
+            return Some(format!(
+                "min_version={min_version} cannot be compared with version {version}: a follower is \
+                 replacing this volume's files, and has not copied a version of its source yet"
+            ));
+        }
         if is_own_version(min_version, self.first_version.0) || self.has_version(min_version) {
             return None;
         }

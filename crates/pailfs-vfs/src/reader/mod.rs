@@ -3,6 +3,8 @@
 //! Invariants:
 //!
 //! - The latest version never decreases.
+//! - A confirmation counts only in the series of the latest snapshot, and not between a follower's
+//!   takeover and its first sync.
 //! - A snapshot's files never change. A manifest that only moves chunks gets no snapshot of its
 //!   own; the latest snapshot is rebased on it, which lets the lease advance.
 //! - A snapshot whose lease has ended cannot be opened, except in an [outage] and shortly after it.
@@ -21,6 +23,7 @@ pub use directory::SnapshotDirectory;
 pub(crate) use follower_watch::FOLLOWER_SILENCE_TIMEOUT;
 pub use follower_watch::FollowerOutage;
 use follower_watch::FollowerWatch;
+use pailfs_engine::format::Manifest;
 use pailfs_engine::{OutageEvidence, Reader, Snapshot, Version, VersionSelector, Volume};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -95,6 +98,12 @@ struct Retained {
 impl Retained {
     fn is_open(&self) -> bool {
         Arc::strong_count(&self.directory) > 1
+    }
+
+    /// A stored version never becomes stale, so it awaits nothing.
+    fn is_awaiting_first_copy(&self) -> bool {
+        self.confirmed_at < Duration::MAX
+            && self.directory.matches_manifest(Manifest::is_awaiting_first_copy)
     }
 }
 
@@ -190,7 +199,9 @@ impl SnapshotSet {
         let latest = retained.values_mut().next_back();
         match latest {
             Some(latest) if latest.directory.version >= version => {
-                latest.confirmed_at = latest.confirmed_at.max(confirmed_at);
+                if latest.directory.series_id == snapshot.get_manifest().get_series_id() {
+                    latest.confirmed_at = latest.confirmed_at.max(confirmed_at);
+                }
                 latest.directory.rebase(snapshot);
                 Ok(latest.directory.clone())
             }
@@ -374,11 +385,22 @@ impl SnapshotSet {
         self.follower_watch.find_outage(&self.reader.get_head())
     }
 
+    /// Whether a follower has taken the volume over, and the latest snapshot is none of its syncs.
+    pub fn is_awaiting_first_copy(&self) -> bool {
+        self.retained.lock().values().next_back().is_some_and(Retained::is_awaiting_first_copy)
+    }
+
     /// Returns how current each retained snapshot is. Never waits.
     pub fn get_freshness(&self) -> Freshness {
         let retained = self.retained.lock();
         let now = self.volume.get_time();
-        let get_staleness = |entry: &Retained| now.saturating_sub(entry.confirmed_at).as_secs_f64();
+        let latest = retained.values().next_back().filter(|entry| !entry.is_awaiting_first_copy());
+        let series_id = latest.map(|entry| entry.directory.series_id);
+        let get_staleness = |entry: &Retained| {
+            let is_confirmed = series_id == Some(entry.directory.series_id);
+            now.saturating_sub(if is_confirmed { entry.confirmed_at } else { Duration::ZERO })
+                .as_secs_f64()
+        };
         Freshness {
             version: retained.keys().next_back().copied().unwrap_or_default(),
             reachable: self.reader.is_store_reachable() && self.find_follower_outage().is_none(),

@@ -52,8 +52,13 @@ impl FollowerProcess {
         let connection = &self.connections[1];
         let (manifest, _) = source.read_manifest().await?;
         let target_options = build_format_3_options(&connection.world);
-        let target_options =
-            Follower::build_target_options(&source, "source", &manifest, target_options)?;
+        let target_options = Follower::build_target_options(
+            &source,
+            "source",
+            &manifest,
+            options.clone(),
+            target_options,
+        )?;
         let store = Store::new(connection.clone(), connection.process.clone());
         let target = Volume::new(store, target_options, None, "follower".into());
         let follower = self.follower.get_or_init(|| Follower::new(source, target, options));

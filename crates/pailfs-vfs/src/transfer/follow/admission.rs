@@ -1,8 +1,11 @@
 //! Which volumes a follower may turn into a replica. The check is atomic with its takeover.
+//!
+//! A supervisor restarts a follower with its old options. So `may_replace` alone discards no commit of a
+//! promoted volume, and none that the source has lost: an option must name the version or the promotion.
 
 use pailfs_duckdb::version_series::is_same_series;
 use pailfs_engine::format::{Format, Manifest, SourceCommit};
-use pailfs_engine::{Error, Result, Snapshot, Volume};
+use pailfs_engine::{Ancestry, Error, Result, Snapshot, Version, Volume};
 
 use super::FollowOptions;
 use crate::transfer::CopySource;
@@ -21,21 +24,38 @@ pub(super) fn refuse_replica_source(source: &Manifest) -> Result<()> {
     })
 }
 
-/// Returns the version of the promotion of `manifest`, and the commit that it kept, if that is a
-/// commit of `source`.
-fn find_promotion<'a>(
-    manifest: &'a Manifest,
-    source: &Manifest,
-) -> Option<(u64, &'a SourceCommit)> {
-    let replication = manifest.replication.as_ref()?;
-    let commit = replication.commit.as_ref().filter(|kept| kept.source_id == source.volume_id.0);
-    replication.promotion_version.zip(commit)
+/// Returns the commit that the promotion of `manifest` has kept, if that is a commit of `source`.
+fn find_kept_commit<'a>(manifest: &'a Manifest, source: &Manifest) -> Option<&'a SourceCommit> {
+    let commit = manifest.replication.as_ref()?.commit.as_ref()?;
+    (manifest.get_promotion_version().is_some() && commit.source_id == source.volume_id.0)
+        .then_some(commit)
+}
+
+/// Whether a follower with `options` would replace files of `target` whose version numbers are unrelated to
+/// those of `source`. Without `may_replace`, it accepts only related files.
+pub(super) fn is_replacing_series(
+    snapshot: &Snapshot,
+    target: &Manifest,
+    options: &FollowOptions,
+) -> bool {
+    let source = snapshot.get_manifest();
+    let last_commit = target.replication.as_ref().and_then(|state| state.commit.as_ref());
+    let has_followed_source =
+        last_commit.is_some_and(|commit| commit.source_id == source.volume_id.0);
+    let is_related = match target.get_source_commit() {
+        Some(commit) => has_followed_source && !options.may_discard(snapshot, commit),
+        None => has_followed_source || find_kept_commit(source, target).is_some(),
+    };
+    options.may_replace && !is_related && !target.metadata.is_empty()
 }
 
 pub(super) struct Admission<'a> {
     source: Snapshot,
     /// Decides for a target that no follower of this source has written.
     copy: CopySource,
+    /// Set if the source was promoted, and can have lost that version by damage. An error concerns only the
+    /// way back.
+    promotion_loss: Result<Option<Ancestry>>,
     options: &'a FollowOptions,
 }
 
@@ -46,7 +66,11 @@ impl<'a> Admission<'a> {
         options: &'a FollowOptions,
     ) -> Result<Self> {
         let copy = CopySource::open(source.clone(), target, options.may_replace).await?;
-        Ok(Self { source, copy, options })
+        let promotion_loss = match source.get_manifest().get_promotion_version() {
+            Some(version) => source.get_volume().find_loss(Version(version)).await,
+            None => Ok(None),
+        };
+        Ok(Self { source, copy, promotion_loss, options })
     }
 
     /// Accepts a manifest whose files the follower may replace.
@@ -64,29 +88,53 @@ impl<'a> Admission<'a> {
             }
         }
         // The way back: the source was a replica of the target, after any promotion of the target.
-        let kept_commit = find_promotion(source, target).map(|(_, commit)| commit);
+        let kept_commit = find_kept_commit(source, target);
         self.check_promotion(target, kept_commit)?;
         match kept_commit {
-            Some(kept) if kept.origin == target.format_origin() => Ok(()),
-            Some(kept) if !self.options.may_replace => Err(Error::InvalidArgument(format!(
-                "the source was promoted with version {} of the target, and lacks its commits up \
-                 to version {}; save them with `pailfs snapshot create` or `pailfs export`, and pass \
-                 --replace to discard them",
-                kept.version,
-                target.get_visible_version()
-            ))),
+            Some(kept) => self.check_failback(target, kept),
             _ => self.copy.check_target(target),
         }
     }
 
-    /// A supervisor restarts a follower with its old options, so `may_replace` alone must not undo a
-    /// promotion. `kept_commit` is the target's commit with which the source was promoted.
+    /// Accepts a target that has no commit which the source lacks, or whose loss the options allow. `kept`
+    /// is the target's commit with which the source was promoted.
+    fn check_failback(&self, target: &Manifest, kept: &SourceCommit) -> Result<()> {
+        let (kept_version, version) = (kept.version, target.get_visible_version().0);
+        if self.options.may_discard_version(version) {
+            return Ok(());
+        }
+        let promotion_version = target.get_promotion_version();
+        let is_promoted =
+            promotion_version.is_some() && promotion_version != self.options.undone_promotion;
+        let (loss, needs_version) = match self.promotion_loss.clone()? {
+            Some(Ancestry::Unknown(cause)) => (format!("but {cause}, so it can lack"), true),
+            Some(_) => {
+                ("has replaced that version because it was damaged, and can lack".into(), true)
+            }
+            None if kept.origin == target.format_origin() => return Ok(()),
+            None if self.options.may_replace && !is_promoted => return Ok(()),
+            None => ("and lacks".into(), is_promoted),
+        };
+        let version_option =
+            if needs_version { format!(" --discard-version {version}") } else { String::new() };
+        Err(Error::InvalidArgument(format!(
+            "the source was promoted with version {kept_version} of the target, {loss} its commits up \
+             to version {version}; save them with `pailfs snapshot create` or `pailfs export`, and pass \
+             --replace{version_option} to discard them"
+        )))
+    }
+
+    /// Accepts a promoted target only if the source has followed it since, or an option names its promotion
+    /// or its version. `kept_commit` is the target's commit with which the source was promoted.
     fn check_promotion(&self, target: &Manifest, kept_commit: Option<&SourceCommit>) -> Result<()> {
         let Some(replication) = &target.replication else { return Ok(()) };
         let Some(version) = replication.promotion_version else { return Ok(()) };
         let has_source_moved_on = kept_commit
             .is_some_and(|kept| is_same_series(kept.version, version) && kept.version >= version);
-        if has_source_moved_on || self.options.undone_promotion == Some(version) {
+        if has_source_moved_on
+            || self.options.undone_promotion == Some(version)
+            || self.options.may_discard_version(target.sync_version.0)
+        {
             return Ok(());
         }
         Err(Error::InvalidArgument(format!(

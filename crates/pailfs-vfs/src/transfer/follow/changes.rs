@@ -119,7 +119,7 @@ pub(super) async fn publish_changes(
     let copied_files = Namespace::decode(&Manifest { metadata, ..Manifest::default() })?.files;
     let file_pairs = files.files.values().zip(copied_files.values());
     let (author_id, is_author_exact) = manifest.find_author();
-    let commit = SourceCommit {
+    let mut commit = SourceCommit {
         source_id: manifest.volume_id.0,
         version: manifest.sync_version.0,
         author_id: author_id.0,
@@ -129,6 +129,17 @@ pub(super) async fn publish_changes(
         location_digest: compute_location_digest(snapshot),
         file_ids: file_pairs.map(|(source, target)| (source.id.0, target.id.0)).collect(),
         receipt_origin,
+        series_id: last_commit.and_then(|commit| commit.series_id),
     };
+    if let Some(last) = last_commit {
+        let target = current.snapshot.get_manifest();
+        if target.is_replacing_series() && last.origin != commit.origin {
+            commit.series_id = Some(target.writer_id.0);
+        } else if last.version == commit.version {
+            // The source no longer names the author of an old sync, and readers compare the origins.
+            commit.origin.clone_from(&last.origin);
+            (commit.author_id, commit.is_author_exact) = (last.author_id, last.is_author_exact);
+        }
+    }
     replacement.commit_in_replica(commit).await
 }

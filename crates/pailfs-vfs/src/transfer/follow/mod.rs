@@ -10,6 +10,8 @@
 //!   was rolled back, recreated or restored after damage stops it, and the replica keeps its commits.
 //!   A source of format 3 must prove its ancestry, by its 256 recorded writers or by a restore point. Across
 //!   over 16 writers in an earlier format, the last receipt that it has accepted is enough.
+//! - Its takeover marks files whose version numbers are unrelated to the source's, and readers then meet no
+//!   `min_version`. If the numbers overlap, it publishes nothing until each reader must have seen that mark.
 //! - A [`FollowerRecord`](pailfs_engine::format::FollowerRecord) confirms only a published version,
 //!   as of the time when the poll that found it newest in the source was sent.
 
@@ -23,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use pailfs_duckdb::version_series::is_same_series;
 use pailfs_engine::format::{Manifest, Replication, SourceCommit};
 use pailfs_engine::{
     Error, Head, Options, Reader, ReplicaTakeover, Result, Snapshot, Volume, Writer,
@@ -30,7 +33,7 @@ use pailfs_engine::{
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use self::admission::{Admission, refuse_replica_source};
+use self::admission::{Admission, is_replacing_series, refuse_replica_source};
 use self::changes::publish_changes;
 use self::record::RecordWriter;
 use self::status::{FollowerProgress, Interruption};
@@ -38,6 +41,7 @@ pub use self::status::{FollowerState, FollowerStatus};
 use super::copy::{check_continuation, has_location_of, list_source_versions};
 use super::promotion::skip_to_later_series;
 use super::replace::ReplacedVersion;
+use crate::Namespace;
 
 /// The shortest time from one poll of the source to the next.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -52,6 +56,9 @@ const RECEIPT_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a session that an outage has ended may take to release its leases.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The freshness bound. Outside an outage, no reader answers from an older poll.
+const READER_POLL_BOUND: Duration = Duration::from_secs(15);
+
 /// What a follower may do to its target. Each permission ends with the first published sync.
 #[derive(Debug, Clone, Default)]
 pub struct FollowOptions {
@@ -59,8 +66,8 @@ pub struct FollowOptions {
     pub may_replace: bool,
     /// The version of the one promotion from this source that `may_replace` may undo.
     pub undone_promotion: Option<u64>,
-    /// The version of the one replica whose commits `may_replace` may discard, although its last commit has
-    /// come from the source's location.
+    /// The version of the one target whose commits `may_replace` may discard, although it was promoted, or
+    /// the source has lost them.
     pub discarded_version: Option<u64>,
     /// Whether a target that is new to this source, or is replaced, is read to find its damage.
     pub verifies_target: bool,
@@ -72,8 +79,13 @@ impl FollowOptions {
     /// Whether `source` may replace the replica's `commit` without continuing from it. A supervisor restarts
     /// a follower with its old options, so `may_replace` alone is enough only for a new location.
     fn may_discard(&self, source: &Snapshot, commit: &SourceCommit) -> bool {
-        self.may_replace
-            && (self.discarded_version == Some(commit.version) || !has_location_of(source, commit))
+        self.may_discard_version(commit.version)
+            || (self.may_replace && !has_location_of(source, commit))
+    }
+
+    /// Whether the options name a target that has `version`.
+    fn may_discard_version(&self, version: u64) -> bool {
+        self.may_replace && self.discarded_version == Some(version)
     }
 }
 
@@ -96,24 +108,35 @@ pub struct Follower {
 impl Follower {
     /// Returns `options` with the settings for a replica of `source`, whose manifest is `manifest`.
     pub fn build_target_options(
-        source: &Volume,
+        source: &Arc<Volume>,
         source_url: &str,
         manifest: &Manifest,
+        follow_options: FollowOptions,
         options: Options,
     ) -> Result<Options> {
         let (source_url, source_versions) =
             (source_url.to_owned(), list_source_versions(manifest)?);
         let platform = source.get_store().get_platform().clone();
+        let source = Snapshot::new_unprotected(source, manifest.clone());
         let mark_replica = move |target: &mut Manifest| {
-            // The versions that the volume has had as an ordinary one must not come back.
-            if target.get_replica_state().is_none() {
+            let is_replacing_series = is_replacing_series(&source, target, &follow_options);
+            // The versions that the volume has had as an ordinary one must not come back. And within one
+            // series of its own, a replica's commit journal has the source's versions in ascending order.
+            if target.get_replica_state().is_none()
+                || (is_replacing_series && !target.is_awaiting_first_copy())
+            {
                 skip_to_later_series(target, &source_versions, &*platform);
             }
             if target.previous_writers.is_empty() {
                 target.sync_version = target.version;
             }
             let (source_url, commit) = (source_url.clone(), target.get_source_commit().cloned());
-            target.replication = Some(Replication { source_url, commit, promotion_version: None });
+            target.replication = Some(Replication {
+                source_url,
+                commit,
+                promotion_version: None,
+                is_replacing_series,
+            });
         };
         Ok(Options {
             // A restart then finds the changes by comparing the two indexes.
@@ -238,6 +261,15 @@ impl Follower {
         writer.restore_newest_settings().await?;
         // The replaced files stay in the history.
         writer.store_restore_point().await?;
+        if has_ambiguous_versions(
+            writer.get_snapshot().get_manifest(),
+            reader.get_head().snapshot.get_manifest(),
+        )? {
+            tracing::info!(
+                "waiting {READER_POLL_BOUND:?} for the target's readers, since its version numbers overlap the source's"
+            );
+            sleep(READER_POLL_BOUND).await;
+        }
         let (mut heads, opened_at) = (reader.subscribe(), self.source.get_time());
         // An earlier follower can have copied a later sync than the first head has.
         let mut previous: Option<Snapshot> = None;
@@ -271,6 +303,11 @@ impl Follower {
         let commit = commit.filter(|commit| commit.source_id == source.volume_id.0);
         let options = self.options.lock().clone();
         let FollowOptions { may_replace, verifies_target, .. } = options;
+        if commit.is_none() {
+            // A restore can have replaced the source's version since the takeover.
+            let admission = Admission::prepare(snapshot.clone(), &self.target, &options).await?;
+            admission.check_target(target.get_manifest())?;
+        }
         if let Some(commit) = commit.filter(|commit| !options.may_discard(snapshot, commit)) {
             // One writer's syncs continue each other, unless its first one is a restore.
             if previous.is_none_or(|old| old.get_manifest().find_author() != source.find_author()) {
@@ -278,7 +315,8 @@ impl Follower {
                     (previous.map(Snapshot::get_manifest), target.get_manifest().volume_id.0);
                 check_continuation(snapshot, commit, previous, target_id).await?;
             }
-            if commit.version == source.sync_version.0 && !may_replace {
+            let is_marked = target.get_manifest().is_replacing_series();
+            if commit.version == source.sync_version.0 && !may_replace && !is_marked {
                 return Ok(());
             }
         }
@@ -293,6 +331,14 @@ impl Follower {
         }
         publish_changes(snapshot, previous, writer, &current, is_receipt_due, &self.progress).await
     }
+}
+
+/// Whether a reader that has not seen the takeover of `target` could take a version of `source` for its own.
+fn has_ambiguous_versions(target: &Manifest, source: &Manifest) -> Result<bool> {
+    let mut target_versions = Namespace::decode(target)?.source_versions;
+    target_versions.push(target.get_visible_version().0);
+    let is_shared = |version| target_versions.iter().any(|&other| is_same_series(version, other));
+    Ok(target.is_replacing_series() && list_source_versions(source)?.into_iter().any(is_shared))
 }
 
 /// Reports the end of a lease on the source instead of the damage that collected objects resemble.

@@ -1,0 +1,123 @@
+"""Readers of a volume whose version numbers a follower replaces with its source's."""
+
+import os
+import signal
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.replication import assert_refusal, insert_row
+from e2e.support import count_rows, get_daemon_pid, wait_until
+
+pytestmark = pytest.mark.emulator_only
+# The rows do not fit a manifest, so a follower has to read a log object.
+CREATE_LARGE_TABLE = "CREATE TABLE hashes AS SELECT hash(range) FROM range(300000)"
+
+
+def get_staleness(reader):
+    return reader.execute("SELECT pailfs_staleness(current_database())").fetchone()[0]
+
+
+def pause_first_copy(regions, source):
+    return regions.stores[source].add_rule(
+        "pause", client="follower", method="GET", key_contains="logs/"
+    )
+
+
+def test_replaced_rows_meet_no_version_of_the_source(regions, writer):
+    writer.execute(CREATE_LARGE_TABLE)
+    with regions.open_writer() as replaced:
+        replaced.execute("CREATE TABLE items AS SELECT 0::BIGINT AS id")
+        while insert_row(replaced) < writer.version + 20:
+            pass
+    running_reader = regions.open_reader(idle_timeout=600)
+    with pause_first_copy(regions, "east") as rule:
+        follower = regions.start_follower("--replace")
+        rule.wait_until_triggered()
+        for reader in (running_reader, regions.open_reader()):
+            assert_refusal(reader, writer.version)
+            assert count_rows(reader) > 1
+    follower.wait_for_version(writer.version)
+    with pytest.raises(duckdb.Error, match="of another history"):
+        count_rows(running_reader, min_version=writer.version)
+    assert count_rows(regions.open_reader(), min_version=writer.version) == 1
+
+
+def test_reader_follows_a_replica_to_a_source_with_higher_versions(regions, writer, store):
+    writer.execute("CREATE TABLE prices AS SELECT 10 AS price")
+    follower = regions.start_follower()
+    first_version = follower.wait_for_version(writer.version)["version"]
+    follower.stop()
+    reader = regions.open_reader(idle_timeout=600)
+    regions.urls["east"] = store.get_url("second")
+    with regions.open_writer("east") as second:
+        second.execute("CREATE TABLE prices AS SELECT 99 AS price")
+        prices_version = second.version
+        second.execute("CREATE TABLE items AS SELECT 0::BIGINT AS id")
+        while insert_row(second) < first_version + 20:
+            pass
+    assert prices_version <= first_version
+    second_version = regions.get_status("east")["version"]
+    regions.start_follower("--replace").wait_for_version(second_version)
+    assert reader.execute("FROM prices", min_version=prices_version).fetchall() == [(99,)]
+    tables = reader.wait_for_change(first_version).tables
+    assert tables is None or "main.prices" in tables
+
+
+def test_staleness_refers_to_the_source_from_the_takeover_on(regions, writer):
+    writer.close()
+    follower = regions.start_follower()
+    follower.wait_for_version(regions.get_status("east")["version"])
+    regions.promote_replica()
+    west_writer = regions.open_writer()
+    west_writer.execute(CREATE_LARGE_TABLE)
+    version = insert_row(west_writer)
+    reader = regions.open_reader("east", idle_timeout=600)
+    with pause_first_copy(regions, "west") as rule:
+        follower = regions.start_follower(source="west", target="east")
+        rule.wait_until_triggered()
+        # Its poll also shows the takeover to the reader.
+        assert_refusal(reader, version)
+        wait_until(lambda: get_staleness(reader) > 3600, timeout=30)
+        with pytest.raises(pailfs.StaleSnapshotError, match="max_staleness=600"):
+            count_rows(reader, max_staleness=600)
+    follower.wait_for_version(version)
+    assert count_rows(reader, min_version=version, max_staleness=600) == 2
+
+
+def test_rows_of_a_drill_meet_no_version_of_the_source_after_a_daemon_restart(regions, writer):
+    regions.start_follower().wait_for_version(writer.version)
+    promotion_version = regions.promote_replica()["version"]
+    with regions.open_writer() as drill_writer:
+        drill_writer.execute("INSERT INTO items VALUES (-1), (-2), (-3)")
+    reader = regions.open_reader(idle_timeout=600)
+    daemon_pid, version = get_daemon_pid(reader), insert_row(writer)
+    # The reader thus learns of the follower only from the next daemon.
+    os.kill(daemon_pid, signal.SIGSTOP)
+    try:
+        options = ["--replace", f"--undo-promotion={promotion_version}"]
+        regions.start_follower(*options).wait_for_version(version)
+    finally:
+        os.kill(daemon_pid, signal.SIGKILL)
+    for requirements in ({"min_version": version}, {}):
+        with pytest.raises(duckdb.Error, match="of another history"):
+            count_rows(reader, **requirements)
+    assert count_rows(regions.open_reader(), min_version=version) == 2
+
+
+def test_reader_continues_when_its_version_is_copied_again_after_many_writers(
+    regions, writer, store
+):
+    store.set_network(latency_ms=(0, 0))
+    writer.close()
+    version = regions.get_status("east")["version"]
+    follower = regions.start_follower("--replace")
+    follower.wait_for_version(version)
+    reader = regions.open_reader()
+    follower.stop()
+    for _ in range(17):
+        regions.open_writer("east").close()
+    assert regions.get_status("east")["version"] == version
+    regions.start_follower("--replace").wait_for_version(version)
+    assert count_rows(reader, max_staleness=0) == 1
