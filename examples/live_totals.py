@@ -26,10 +26,11 @@ async def watch_shipments(reader: pailfs.Reader) -> AsyncIterator[int]:
     while True:
         version, shipment_count = await asyncio.to_thread(count_shipments, reader, version)
         yield shipment_count
-        change = None
-        while change is None or "main.shipments" not in change.tables:
-            change = await asyncio.to_thread(reader.wait_for_change, version)
-            version = change.version if change else version
+        has_changed = False
+        while not has_changed:
+            if change := await asyncio.to_thread(reader.wait_for_change, version):
+                version = change.version
+                has_changed = change.tables is None or "main.shipments" in change.tables
 
 
 async def print_totals(url: str) -> None:

@@ -20,8 +20,8 @@ class Change:
 
     version: int
     """A version that includes the change, for `min_version` and the next `after_version`."""
-    tables: frozenset[str]
-    """The changed tables and views, such as "main.shipments". All, if the reader cannot know."""
+    tables: frozenset[str] | None
+    """The changed tables and views, such as "main.shipments". None if any can have changed."""
     has_definition_change: bool
     """Whether a table, view, macro, type or other catalog entry was created, altered or dropped."""
 
@@ -57,4 +57,4 @@ def wait_for_change(instance: Instance, after_version: int, timeout: float) -> C
     if not rows:
         return None
     [(version, tables, has_definition_change)] = rows
-    return Change(version, frozenset(tables), has_definition_change)
+    return Change(version, None if tables is None else frozenset(tables), has_definition_change)

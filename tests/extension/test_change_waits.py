@@ -150,6 +150,8 @@ def test_signal_handler_closes_the_reader_during_a_wait(writer, start_python):
 
 
 def test_wait_in_a_forked_child_and_ctrl_c(writer, start_python):
+    # Without its summary, a reader that opens after the insert cannot name the tables.
+    writer.execute("CHECKPOINT")
     process = start_python(f"""
         import signal, threading
         signal.signal(signal.SIGINT, signal.default_int_handler)

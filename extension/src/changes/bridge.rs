@@ -29,6 +29,7 @@ pub(crate) mod ffi {
     struct ChangeWaitResult {
         is_finished: bool,
         version: u64,
+        has_tables: bool,
         tables: Vec<String>,
         has_definition_change: bool,
     }

@@ -82,7 +82,13 @@ impl ChangeWait {
             return Ok(ChangeWaitResult::default());
         };
         let changes::Change { version, tables, has_definition_change } = change.unwrap_or_default();
-        let tables = tables.into_iter().collect();
-        Ok(ChangeWaitResult { is_finished: true, version, tables, has_definition_change })
+        let (has_tables, tables) = (tables.is_some(), tables.into_iter().flatten().collect());
+        Ok(ChangeWaitResult {
+            is_finished: true,
+            version,
+            has_tables,
+            tables,
+            has_definition_change,
+        })
     }
 }

@@ -17,7 +17,8 @@ pub struct Change {
     /// The reader's newest version, which includes the change.
     pub version: u64,
     /// The tables whose rows have changed, and the tables and views whose definitions have.
-    pub tables: BTreeSet<String>,
+    /// `None` if the change is unknown, and can include a name that the reader has never seen.
+    pub tables: Option<BTreeSet<String>>,
     /// Whether a catalog entry of any type was created, altered or dropped.
     pub has_definition_change: bool,
 }
@@ -35,6 +36,8 @@ pub(crate) struct Step {
     pub definitions_version: u64,
     /// The same for each changed table.
     pub tables: BTreeMap<String, u64>,
+    /// Whether the log can lack the name of a table at either end of a step that is not continuous.
+    pub has_unlisted_names: bool,
 }
 
 /// The changes up to a reader's newest version.
@@ -50,6 +53,8 @@ struct History {
     steps: VecDeque<Step>,
     /// The tables and views of the last replica that was opened, and those that have changed since.
     names: BTreeSet<String>,
+    /// Whether `names` can lack a table of `version`.
+    has_unlisted_names: bool,
 }
 
 impl Step {
@@ -59,16 +64,24 @@ impl Step {
             && (version > self.start_version || !self.is_continuous)
     }
 
+    /// Whether the step can have dropped a table of `version`, or created one, whose name the log lacks.
+    fn lacks_names_after(&self, version: u64) -> bool {
+        self.is_incomplete_after(version)
+            && (version > self.start_version || self.has_unlisted_names)
+    }
+
     fn merge_next_step(&mut self, next: Self) {
         self.tables.extend(next.tables);
         self.end_version = next.end_version;
         self.is_continuous &= next.is_continuous;
+        self.has_unlisted_names |= next.has_unlisted_names;
         if next.first_covered_version > next.start_version {
             self.first_covered_version = next.first_covered_version;
         }
         self.definitions_version = self.definitions_version.max(next.definitions_version);
         if self.tables.len() > MAX_MERGED_TABLE_COUNT {
             self.tables.clear();
+            self.has_unlisted_names = true;
             (self.is_continuous, self.first_covered_version) = (false, self.end_version);
         }
     }
@@ -92,6 +105,10 @@ impl ChangeLog {
     /// Adds the step to a new version. `names` are all of its tables and views, if they were listed.
     pub(crate) fn add_step(&self, mut step: Step, names: Option<BTreeSet<String>>) {
         let history = &mut *self.history.write();
+        step.has_unlisted_names =
+            !step.is_continuous && (history.has_unlisted_names || names.is_none());
+        history.has_unlisted_names =
+            names.is_none() && (history.has_unlisted_names || !step.is_continuous);
         if let Some(names) = names {
             let previous_names = std::mem::replace(&mut history.names, names);
             let version = step.first_covered_version;
@@ -115,18 +132,23 @@ impl ChangeLog {
         let history = self.history.read();
         let is_foreign = is_foreign_version(after_version, history.version);
         let after_version = if is_foreign { 0 } else { after_version };
-        let mut change = Change { version: history.version, ..Change::default() };
-        let mut is_unknown = is_foreign;
+        let (mut tables, mut has_definition_change) = (BTreeSet::new(), false);
+        let (mut is_unknown, mut lacks_names) = (is_foreign, is_foreign);
         for step in history.list_steps_after(after_version) {
             is_unknown |= step.is_incomplete_after(after_version);
-            change.has_definition_change |= is_unknown || step.definitions_version > after_version;
+            lacks_names |= step.lacks_names_after(after_version);
+            has_definition_change |= is_unknown || step.definitions_version > after_version;
             let is_changed = |version: u64| is_unknown || version > after_version;
-            let tables = step.tables.iter().filter(|(_, version)| is_changed(**version));
-            change.tables.extend(tables.map(|(name, _)| name.clone()));
+            let changed = step.tables.iter().filter(|(_, version)| is_changed(**version));
+            tables.extend(changed.map(|(name, _)| name.clone()));
         }
         if is_unknown {
-            change.tables.extend(history.names.iter().cloned());
+            tables.extend(history.names.iter().cloned());
         }
-        (change.has_definition_change || !change.tables.is_empty()).then_some(change)
+        (has_definition_change || !tables.is_empty()).then(|| Change {
+            version: history.version,
+            tables: (!lacks_names).then_some(tables),
+            has_definition_change,
+        })
     }
 }

@@ -7,7 +7,8 @@
 //! Invariants:
 //!
 //! - The log reports every table whose rows or definition can differ between two versions. Whatever
-//!   neither source proves counts as a change of every table and definition.
+//!   neither source proves counts as a change of every table and definition. It lists those tables
+//!   only if it knows all names at both versions.
 //! - A version is in the log before a transaction can pin it.
 
 mod checkpoint_summary;

@@ -29,7 +29,11 @@ fn add_change(log: &ChangeLog, version: u64, table: &str) {
 }
 
 fn find_tables(log: &ChangeLog, after_version: u64) -> Option<BTreeSet<String>> {
-    log.find_change(after_version).map(|change| change.tables)
+    log.find_change(after_version).map(|change| change.tables.expect("the names are known"))
+}
+
+fn has_unknown_tables(log: &ChangeLog, after_version: u64) -> bool {
+    log.find_change(after_version).is_some_and(|change| change.tables.is_none())
 }
 
 #[test]
@@ -40,9 +44,8 @@ fn reports_the_tables_that_changed_after_a_version() {
     assert_eq!(find_tables(&log, 12), None);
     assert_eq!(find_tables(&log, 11), Some(create_names(&["c"])));
     assert_eq!(find_tables(&log, 10), Some(create_names(&["a", "c"])));
-    for unknown_version in [0, 9, SERIES_LENGTH + 11] {
-        assert_eq!(find_tables(&log, unknown_version), Some(create_names(&["a", "b", "c"])));
-    }
+    assert_eq!(find_tables(&log, 0), Some(create_names(&["a", "b", "c"])));
+    assert!(has_unknown_tables(&log, 9) && has_unknown_tables(&log, SERIES_LENGTH + 11));
 }
 
 #[test]
@@ -52,7 +55,25 @@ fn a_gap_names_the_tables_that_it_has_dropped() {
         Step { start_version: 10, end_version: 20, first_covered_version: 20, ..Step::default() };
     log.add_step(step, Some(create_names(&["a"])));
     assert_eq!(find_tables(&log, 10), Some(create_names(&["a", "b"])));
+    assert!(has_unknown_tables(&log, 15));
     assert_eq!(find_tables(&log, 20), None);
+}
+
+#[test]
+fn a_gap_names_no_table_unless_both_of_its_ends_were_listed() {
+    let log = create_log();
+    for (start_version, names) in [(10, None), (20, Some(["a"])), (30, Some(["c"]))] {
+        let end_version = start_version + 10;
+        let step = Step {
+            start_version,
+            end_version,
+            first_covered_version: end_version,
+            ..Step::default()
+        };
+        log.add_step(step, names.map(|names| create_names(&names)));
+    }
+    assert!(has_unknown_tables(&log, 10) && has_unknown_tables(&log, 20));
+    assert_eq!(find_tables(&log, 30), Some(create_names(&["a", "b", "c"])));
 }
 
 #[test]
@@ -61,7 +82,7 @@ fn a_step_across_writers_covers_only_its_ends() {
     let step = Step { start_version: 10, end_version: 20, is_continuous: true, ..Step::default() };
     log.add_step(Step { first_covered_version: 20, ..step }, None);
     assert_eq!(find_tables(&log, 10), None);
-    assert_eq!(find_tables(&log, 15), Some(create_names(&["a", "b"])));
+    assert!(has_unknown_tables(&log, 15));
 }
 
 #[test]
