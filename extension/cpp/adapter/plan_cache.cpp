@@ -14,6 +14,7 @@
 #include "reuse/plan_template.hpp"
 #include "reuse/reader_connections.hpp"
 #include "reuse/reuse_cache.hpp"
+#include "reuse/settings_version.hpp"
 #include "reuse/value_slots.hpp"
 
 namespace pailfs {
@@ -78,7 +79,8 @@ public:
 	PlanRequest(ClientContext &context, SelectStatement &query, const ParameterValues &parameters,
 	            const TemplatePolicy &policy, uint64_t text_shape, const StockPlanner &plan_with_stock)
 	    : context(context), query(query), parameters(parameters), policy(policy), text_shape(text_shape),
-	      plan_with_stock(plan_with_stock), cache(*context.db, Lever::TEMPLATES) {
+	      plan_with_stock(plan_with_stock), cache(*context.db, Lever::TEMPLATES),
+	      settings_version(GetSettingsVersion(context)) {
 	}
 
 	// Returns null if DuckDB must plan the statement.
@@ -169,6 +171,7 @@ private:
 		Planner planner(context);
 		auto lookups = NameLookups::Observe(*planner.binder);
 		lookups->has_parameters = !parameters.empty();
+		lookups->AddStatement(context, query);
 		if (!TryBindSlots(planner)) {
 			return nullptr;
 		}
@@ -253,6 +256,10 @@ private:
 				return stock;
 			}
 		}
+		if (GetSettingsVersion(context) != settings_version) {
+			outcome = TemplateOutcome::Miss;
+			return stock;
+		}
 		outcome = stock ? TemplateOutcome::CreatedAndCompared : TemplateOutcome::Created;
 		auto shape_bytes = sizeof(ShapeEntry) + StringUtil::Join(shape->variables, string(sizeof(string), ' ')).size();
 		cache.InsertValue(shape_key, std::move(shape), shape_bytes, true);
@@ -267,6 +274,7 @@ private:
 	const uint64_t text_shape;
 	const StockPlanner &plan_with_stock;
 	const ReuseCache cache;
+	const idx_t settings_version;
 	unique_ptr<ValueSlots> slots;
 	ReuseKey shape_key {};
 };

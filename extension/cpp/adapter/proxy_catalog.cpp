@@ -68,8 +68,10 @@ public:
 		auto proxy = db.shared_from_this();
 		meta_transaction.UseDatabase(proxy);
 		// Unmaps the proxy's name, so that it resolves to `replica`. The transaction still holds a reference to the
-		// proxy.
-		meta_transaction.DetachDatabase(db);
+		// proxy. If it knows another database by that name, as after an ALTER DATABASE, UseDatabase throws.
+		if (meta_transaction.GetReferencedDatabase(db.GetName()).get() == &db) {
+			meta_transaction.DetachDatabase(db);
+		}
 		meta_transaction.UseDatabase(replica);
 		return *transaction.release();
 	}
@@ -205,6 +207,7 @@ CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction trans
 	auto replica_transaction = schema->ParentCatalog().GetCatalogTransaction(transaction.GetContext());
 	auto entry = schema->LookupEntry(replica_transaction, lookup);
 	ReplayCatalog::RecordCatalogUse(entry);
+	schema->ParentCatalog().Cast<ReplicaCatalog>().CheckViewCatalogName(transaction.context, entry);
 	return {schema, CopyViewOutsideQuery(transaction.context, entry), ErrorData()};
 }
 

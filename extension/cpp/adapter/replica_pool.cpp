@@ -5,6 +5,7 @@
 #include "common/background_references.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/main/connection.hpp"
+#include "duckdb/main/database_manager.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "duckdb/storage/block_manager.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
@@ -30,6 +31,9 @@ namespace {
 constexpr const char *REPLICA_TYPE = "pailfs_replica";
 // A transaction releases its reference to a replica shortly after its pin.
 constexpr int MAX_RELEASE_WAIT_MILLISECONDS = 100;
+// Other transactions read a replica's name without a lock while it changes. A name of up to this size reuses the
+// buffer.
+constexpr idx_t RESERVED_NAME_BYTES = 1024;
 
 atomic<idx_t> last_state_id {0};
 
@@ -43,6 +47,36 @@ optional_ptr<CatalogEntry> ReplicaCatalog::CreateSchema(CatalogTransaction trans
 	auto uses_delta_indexes = GetReplicaManager(GetAttached()).uses_delta_indexes;
 	auto schema = uses_delta_indexes ? TryCreateReplicaSchema(*this, transaction, info) : nullptr;
 	return schema ? schema : DuckCatalog::CreateSchema(transaction, info);
+}
+
+CatalogEntryLookup ReplicaCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
+                                                          const EntryLookupInfo &lookup) {
+	auto result = ReplayCatalog::TryLookupEntryInternal(transaction, lookup);
+	CheckViewCatalogName(transaction.context, result.entry);
+	return result;
+}
+
+void ReplicaCatalog::CheckViewCatalogName(optional_ptr<ClientContext> context, optional_ptr<CatalogEntry> entry) {
+	if (!context || !entry || entry->type != CatalogType::VIEW_ENTRY || ReplayManager::GetReplayedDatabase()) {
+		return;
+	}
+	auto is_this_volume = [&](optional_ptr<AttachedDatabase> database) {
+		return database && database->oid == GetOid();
+	};
+	auto &transaction = MetaTransaction::Get(*context);
+	if (is_this_volume(transaction.GetReferencedDatabase(GetName()))) {
+		return;
+	}
+	for (AttachedDatabase &database : transaction.OpenedTransactions()) {
+		if (auto proxy = dynamic_cast<ProxyCatalog *>(&database.GetCatalog()); proxy && is_this_volume(database)) {
+			proxy->pool->RenameReplica(GetAttached(), database);
+		}
+	}
+	if (!is_this_volume(DatabaseManager::Get(*context).GetDatabase(*context, GetName()))) {
+		throw TransactionException("pailfs: the database of the view %s was renamed to %s, which is not its name in "
+		                           "this transaction; roll back, and repeat the transaction",
+		                           entry->name, GetName());
+	}
 }
 
 ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_map<string, Value> options,
@@ -116,17 +150,29 @@ shared_ptr<AttachedDatabase> ReplicaPool::FindAnyReplica() const {
 }
 
 shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const {
-	lock_guard<mutex> guard(lock);
+	unique_lock<mutex> guard(lock);
 	if (!replicas.count(id)) {
 		return nullptr;
 	}
-	auto &database = replicas.at(id).database;
-	// System tables join on the oid. Only a replica's first pin, or an ALTER DATABASE, changes anything here.
-	if (database->oid != proxy.oid || database->GetName() != proxy.GetName()) {
+	auto database = replicas.at(id).database;
+	// System tables join on the oid. Only a replica's first pin changes it.
+	if (database->oid != proxy.oid) {
 		database->oid = proxy.oid;
-		database->SetName(name = proxy.GetName());
+	}
+	auto is_renamed = database->GetName() != proxy.GetName();
+	guard.unlock();
+	if (is_renamed) {
+		RenameReplica(*database, proxy);
 	}
 	return database;
+}
+
+void ReplicaPool::RenameReplica(AttachedDatabase &replica, const AttachedDatabase &proxy) const {
+	lock_guard<mutex> guard(lock);
+	name = proxy.GetName();
+	if (replica.GetName() != name) {
+		replica.SetName(name);
+	}
 }
 
 template <class FUNCTION>
@@ -191,6 +237,9 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 	} catch (std::exception &exception) {
 		throw std::runtime_error(ErrorData(exception).Message());
 	}
+	auto initial_name = replica.database->GetName();
+	replica.database->SetName(Identifier(string(RESERVED_NAME_BYTES, ' ')));
+	replica.database->SetName(initial_name);
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.cache = is_trial ? nullptr : zone_cache;
 	GetReplicaManager(*replica.database).uses_delta_indexes = !is_trial;
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().resident_set = resident_set;

@@ -20,6 +20,10 @@ public:
 		return state_id.load();
 	}
 	optional_ptr<CatalogEntry> CreateSchema(CatalogTransaction transaction, CreateSchemaInfo &info) override;
+	CatalogEntryLookup TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) override;
+	// DuckDB resolves a view's tables by the name of the view's catalog. If `entry` is a view, this updates a name that
+	// an ALTER DATABASE has outdated, and throws if the transaction knows another database by the new one.
+	void CheckViewCatalogName(optional_ptr<ClientContext> context, optional_ptr<CatalogEntry> entry);
 
 	// Unique in the process, and replaced by each replay.
 	atomic<idx_t> state_id {0};
@@ -49,6 +53,8 @@ public:
 	shared_ptr<AttachedDatabase> FindAnyReplica() const;
 	// Returns the pinned replica `id`, with the name and oid of `proxy`, or null if it was revoked and closed.
 	shared_ptr<AttachedDatabase> GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const;
+	// Gives the pinned `replica`, and each later one, the name of `proxy`.
+	void RenameReplica(AttachedDatabase &replica, const AttachedDatabase &proxy) const;
 	// Replays and checkpoints a writer's `files` in a database of this trial pool, and only logs a failure. A failed
 	// checkpoint invalidates its database, so the writer's own could not be opened to repair the cause.
 	void TryCheckpoint(rust::Box<Directory> files);

@@ -16,6 +16,8 @@
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "reuse/allowlist.hpp"
+#include "reuse/function_qualifiers.hpp"
+#include "reuse/request_private_members.hpp"
 
 namespace pailfs {
 namespace {
@@ -97,6 +99,13 @@ bool MayContainParameter(CatalogEntry &entry) {
 	return false;
 }
 
+// After an ALTER DATABASE, a transaction keeps the old name, which means another database or none to other connections.
+bool HasRenamedDatabase(ClientContext &context) {
+	auto &databases = GetDatabasesByName(MetaTransaction::Get(context));
+	return std::any_of(databases.begin(), databases.end(),
+	                   [](auto &entry) { return entry.first != entry.second.get().GetName(); });
+}
+
 } // namespace
 
 bool TryWriteNameScope(KeyWriter &key, ClientContext &context) {
@@ -162,12 +171,12 @@ bool ResolvedNames::AreUnchanged(ClientContext &context) const {
 		auto entry = FindSystemEntry(context, CatalogType::SCALAR_FUNCTION_ENTRY, Identifier(name));
 		return entry && !IsBuiltInEntry(*entry);
 	};
-	// `schema.table` is ambiguous once a database has the schema's name.
+	// Once a database has its name, `schema.table` is ambiguous, and `column.function()` can call a macro.
 	auto is_attached = [&](const string &name) {
-		return DatabaseManager::Get(context).GetDatabase(Identifier(name)) != nullptr;
+		return DatabaseManager::Get(context).GetDatabase(context, Identifier(name)) != nullptr;
 	};
 	return std::none_of(functions.begin(), functions.end(), is_overloaded) &&
-	       std::none_of(schemas.begin(), schemas.end(), is_attached);
+	       std::none_of(qualifiers.begin(), qualifiers.end(), is_attached);
 }
 
 struct NameLookups::Callback {
@@ -195,6 +204,27 @@ std::shared_ptr<NameLookups> NameLookups::Observe(Binder &binder) {
 	return lookups;
 }
 
+template <class SOURCE>
+void NameLookups::AddFunctionQualifiers(ClientContext &context, SOURCE &source) {
+	identifier_set_t qualifiers;
+	try {
+		CollectFunctionQualifiers(source, qualifiers);
+	} catch (NotImplementedException &) {
+		are_entries_reusable = false;
+	}
+	for (auto &name : qualifiers) {
+		// If a database has the name, the transaction keeps it for the binder, and IsReusable checks it.
+		if (name != DEFAULT_SCHEMA && !DatabaseManager::Get(context).GetDatabase(context, name)) {
+			AddName(names.qualifiers, name);
+		}
+	}
+}
+
+void NameLookups::AddStatement(ClientContext &context, SelectStatement &query) {
+	are_entries_reusable &= !HasRenamedDatabase(context);
+	AddFunctionQualifiers(context, *query.node);
+}
+
 void NameLookups::AddEntry(ClientContext &context, CatalogEntry &entry) {
 	if (entry.type == CatalogType::SCHEMA_ENTRY || (entry.type == CatalogType::TYPE_ENTRY && IsBuiltInEntry(entry))) {
 		return;
@@ -211,6 +241,7 @@ void NameLookups::AddEntry(ClientContext &context, CatalogEntry &entry) {
 		                                                               : is_variable || IsDeterministicFunction(entry);
 		return;
 	}
+	AddFunctionQualifiers(context, entry);
 	// Without values, such a parameter fails to bind.
 	auto has_values = has_parameters || !ClientConfig::GetConfig(context).user_variables.empty();
 	are_entries_reusable &= !has_values || !MayContainParameter(entry);
@@ -218,7 +249,7 @@ void NameLookups::AddEntry(ClientContext &context, CatalogEntry &entry) {
 	auto &path = qualified_name.Path();
 	for (idx_t index = 0; index + 1 < path.size(); index++) {
 		if (path[index] != database.GetName() && path[index] != DEFAULT_SCHEMA) {
-			AddName(names.schemas, path[index]);
+			AddName(names.qualifiers, path[index]);
 		}
 	}
 	if (IsReplica(database)) {
@@ -231,7 +262,7 @@ void NameLookups::AddEntry(ClientContext &context, CatalogEntry &entry) {
 }
 
 bool NameLookups::IsReusable(ClientContext &context) const {
-	if (!are_entries_reusable || has_replacement_scan || !replica) {
+	if (!are_entries_reusable || has_replacement_scan || !replica || HasRenamedDatabase(context)) {
 		return false;
 	}
 	// Every lookup opens a transaction in its database, even if it finds nothing or bypasses the callback.

@@ -26,7 +26,8 @@ struct ResolvedNames {
 	bool AreUnchanged(ClientContext &context) const;
 
 	vector<string> functions;
-	vector<string> schemas;
+	// The qualifiers that were no database, such as `sales` in `sales.orders`, or `name` in `name.upper()`.
+	vector<string> qualifiers;
 };
 
 // Sees what a binder looks up, also in views and macros, and for calls that it replaces by their value.
@@ -35,7 +36,10 @@ public:
 	// To be called before `binder` binds. Further calls for it return the same object.
 	static std::shared_ptr<NameLookups> Observe(Binder &binder);
 
-	// Whether every function was deterministic, every table belongs to `replica`, and all else to the search path.
+	// To be called before `query` is bound.
+	void AddStatement(ClientContext &context, SelectStatement &query);
+	// Whether every function was deterministic, every table belongs to `replica`, and all else to the search path, and
+	// whether the transaction knows each database by its current name.
 	bool IsReusable(ClientContext &context) const;
 
 	optional_ptr<AttachedDatabase> replica;
@@ -51,6 +55,9 @@ private:
 	struct Callback;
 
 	void AddEntry(ClientContext &context, CatalogEntry &entry);
+	// `source` is a query or a catalog entry.
+	template <class SOURCE>
+	void AddFunctionQualifiers(ClientContext &context, SOURCE &source);
 
 	bool are_entries_reusable = true;
 };

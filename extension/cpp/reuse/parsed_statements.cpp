@@ -8,6 +8,7 @@
 #include "reuse/reader_connections.hpp"
 #include "reuse/request_private_members.hpp"
 #include "reuse/reuse_cache.hpp"
+#include "reuse/settings_version.hpp"
 
 namespace pailfs {
 namespace {
@@ -67,6 +68,7 @@ std::shared_ptr<const ParsedStatements> FindStatements(ClientContext &context, c
 	if (text.size() > MAX_TEXT_BYTES || !IsReaderConnection(context) || !IsReuseEnabled(context, Lever::PARSING)) {
 		return nullptr;
 	}
+	auto settings_version = GetSettingsVersion(context);
 	auto options = (context.*GetParserOptionsGetter())();
 	if (options.parser_override_setting != AllowParserOverride::DEFAULT_OVERRIDE ||
 	    options.compiled_grammar != context.db->GetParserCache().GetMatcher()) {
@@ -84,6 +86,9 @@ std::shared_ptr<const ParsedStatements> FindStatements(ClientContext &context, c
 	}
 	auto parsed = std::make_shared<ParsedStatements>();
 	parsed->statements = ParseText(context, text);
+	if (GetSettingsVersion(context) != settings_version) {
+		return nullptr;
+	}
 	auto bytes = parsed->statements.empty() ? 0 : 2 * text.size() + BYTES_PER_TOKEN * Parser::Tokenize(text).size();
 	cache.InsertValue(key, parsed, sizeof(ParsedStatements) + bytes);
 	return parsed;

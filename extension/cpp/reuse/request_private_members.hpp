@@ -12,6 +12,9 @@ namespace pailfs {
 PAILFS_EXPOSE_METHOD(TaskQueueGetter, TaskScheduler::GetQueue,
                      TaskSchedulerQueue &(TaskScheduler::*)(TaskSchedulerType) const)
 
+// reuse/name_lookups.cpp
+PAILFS_EXPOSE_MEMBER(DatabasesByName, MetaTransaction, used_databases, identifier_map_t<reference<AttachedDatabase>>)
+
 // reuse/parsed_statements.cpp
 PAILFS_EXPOSE_METHOD(ParserOptionsGetter, ClientContext::GetParserOptions, ParserOptions (ClientContext::*)())
 PAILFS_EXPOSE_MEMBER(ParsedText, ParseIterator, sql, string)
