@@ -12,6 +12,7 @@
 #include "duckdb/planner/operator/logical_prepare.hpp"
 #include "duckdb/planner/planner_extension.hpp"
 #include "patches/asof_joins.hpp"
+#include "patches/clustered_aggregates.hpp"
 #include "patches/interval_functions.hpp"
 #include "patches/local_time_bounds.hpp"
 #include "patches/recursive_joins.hpp"
@@ -130,6 +131,7 @@ void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &
 	RemoveJoinFiltersOfLookups(*plan);
 	BoundExtremes(input.context, *plan);
 	MarkChangedColumns(*plan);
+	PreventClusteredUpdates(*plan);
 	ReusePartialAggregates(input.optimizer, *plan);
 	WrapTableScans(*plan);
 	PreventRecursiveMergeJoins(*plan);
@@ -144,6 +146,7 @@ void RegisterScanOptimizer(DatabaseInstance &instance) {
 	extension.optimize_function = OptimizeScans;
 	OptimizerExtension::Register(instance.config, extension);
 	PlannerExtension check;
+	check.pre_bind_function = [](PlannerExtensionInput &input, SQLStatement &) { RecordBindingStart(input.binder); };
 	// Not a `pre_optimize_function`: with one, DuckDB pushes no filter into the input of a lateral join.
 	check.post_bind_function = [](PlannerExtensionInput &input, BoundStatement &statement) {
 		CheckOptimizerExtensions(input, statement);
@@ -155,6 +158,7 @@ void RegisterScanOptimizer(DatabaseInstance &instance) {
 			RecordTableCopies(input.context, *statement.plan);
 			if (!Settings::Get<EnableOptimizerSetting>(input.context)) {
 				PreventRecursiveMergeJoins(*statement.plan);
+				PreventClusteredUpdates(*statement.plan);
 			}
 		}
 	};

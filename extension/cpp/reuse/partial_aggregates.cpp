@@ -1,14 +1,18 @@
 #include "reuse/partial_aggregates.hpp"
 
+#include "common/thread_values.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
+#include "duckdb/planner/operator/logical_explain.hpp"
 #include "duckdb/planner/operator/logical_filter.hpp"
 #include "duckdb/planner/operator/logical_projection.hpp"
 #include "duckdb/storage/data_table.hpp"
+#include "private_members.hpp"
 #include "reuse/partial_fragment.hpp"
 #include "reuse/partial_operators.hpp"
+#include "reuse/settings_version.hpp"
 
 namespace pailfs {
 namespace {
@@ -19,6 +23,25 @@ constexpr idx_t MIN_ROW_GROUP_COUNT = 4;
 constexpr idx_t MAX_SWAPPED_ROW_COUNT = 5000;
 // A build side may have this many times the rows that its estimate may have.
 constexpr idx_t ESTIMATE_ERROR_FACTOR = 4;
+
+// The outermost statement that this thread has begun to bind, until it is optimized.
+struct PlannedStatement {
+	weak_ptr<Binder> binder;
+	idx_t settings_version = 0;
+};
+
+PlannedStatement &GetPlannedStatement() {
+	return GetThreadValue<PlannedStatement, PlannedStatement>();
+}
+
+// Whether `plan` becomes a physical plan. A client's ExtractPlan runs in no query, and `json_serialize_plan` inside the
+// planning or the execution of another statement. An exported plan must have only DuckDB's operators.
+bool IsPlanOfActiveQuery(Optimizer &optimizer, LogicalOperator &plan) {
+	auto &query = GetActiveQuery(optimizer.GetContext());
+	auto is_exported = plan.type == LogicalOperatorType::LOGICAL_EXPLAIN &&
+	                   plan.Cast<LogicalExplain>().explain_type == ExplainType::EXPLAIN_SQL;
+	return query && !query->prepared && !is_exported && GetPlannedStatement().binder.lock().get() == &optimizer.binder;
+}
 
 unique_ptr<Expression> CreateReference(const LogicalType &type, TableIndex table, idx_t column) {
 	return make_uniq<BoundColumnRefExpression>(type, ColumnBinding(table, ProjectionIndex(column)));
@@ -66,14 +89,19 @@ bool HasEnoughRowGroups(ClientContext &context, ZoneReader &reader, const vector
 	return count >= MIN_ROW_GROUP_COUNT;
 }
 
-// Returns null if the plan must stay as it is.
-shared_ptr<PartialQuery> AdmitQuery(ClientContext &context, PartialFragment &fragment) {
+// Returns null if the plan must stay as it is. `has_outer_filter` says whether a join above it filters the scan.
+shared_ptr<PartialQuery> AdmitQuery(ClientContext &context, PartialFragment &fragment, bool has_outer_filter) {
 	auto query = make_shared_ptr<PartialQuery>();
+	query->settings_version = GetPlannedStatement().settings_version;
 	try {
 		fragment.DescribeQuery(*query);
 	} catch (NotImplementedException &) {
 		return nullptr;
 	} catch (SerializationException &) {
+		return nullptr;
+	}
+	// Without that filter, the expressions would get rows that DuckDB's plan skips.
+	if (has_outer_filter && fragment.CanThrow()) {
 		return nullptr;
 	}
 	ZoneReader reader(fragment.zones, *fragment.scan.GetTable()->GetStorage().GetRowGroupCollection());
@@ -247,7 +275,8 @@ bool TryRewriteAggregate(Optimizer &optimizer, LogicalAggregate &aggregate, bool
 	}
 	auto has_outer_filter =
 	    idx_t(fragment->scan.dynamic_filters.use_count()) > 1 + ListOwnJoinFilters(*fragment).size();
-	auto query = has_outer_filter && is_below_selective_join ? nullptr : AdmitQuery(context, *fragment);
+	auto query =
+	    has_outer_filter && is_below_selective_join ? nullptr : AdmitQuery(context, *fragment, has_outer_filter);
 	if (query) {
 		RewriteFragment(optimizer.binder, *fragment, query);
 	}
@@ -307,8 +336,17 @@ void VisitAggregates(Optimizer &optimizer, LogicalOperator &plan, bool is_below_
 
 } // namespace
 
+void RecordBindingStart(Binder &binder) {
+	if (auto &statement = GetPlannedStatement(); statement.binder.expired()) {
+		statement = {binder.shared_from_this(), GetSettingsVersion(binder.context)};
+	}
+}
+
 void ReusePartialAggregates(Optimizer &optimizer, LogicalOperator &plan) {
-	VisitAggregates(optimizer, plan, false);
+	if (IsPlanOfActiveQuery(optimizer, plan)) {
+		VisitAggregates(optimizer, plan, false);
+		GetPlannedStatement().binder.reset();
+	}
 }
 
 } // namespace pailfs

@@ -13,6 +13,9 @@
 
 namespace pailfs {
 
+// To be called before `binder` binds a statement, since a bound function keeps the settings of that time.
+void RecordBindingStart(Binder &binder);
+
 // To be called after DuckDB's optimizers. The first plan of each query stays as it is.
 void ReusePartialAggregates(Optimizer &optimizer, LogicalOperator &plan);
 

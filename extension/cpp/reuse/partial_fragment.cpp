@@ -60,6 +60,27 @@ bool IsIntegralCompression(const Expression &expression) {
 	                              "__internal_compress_integral");
 }
 
+// Whether DuckDB's compressed materialization has added `call`, which then accepts every value of its column.
+bool IsAddedConversion(const BoundFunctionExpression &call) {
+	auto &name = call.Function().GetName().GetIdentifierName();
+	if (StringUtil::StartsWith(name, "__internal_compress") || StringUtil::StartsWith(name, "__internal_decompress")) {
+		return true;
+	}
+	return BoundCastExpression::IsCast(call) && !call.GetQueryLocation().IsValid() &&
+	       call.GetReturnType().IsIntegral() && BoundCastExpression::Child(call).GetReturnType().IsIntegral();
+}
+
+bool CanFailOnRow(const Expression &expression) {
+	if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION ||
+	    !IsAddedConversion(expression.Cast<BoundFunctionExpression>())) {
+		return expression.CanThrow();
+	}
+	auto can_fail = false;
+	ExpressionIterator::EnumerateChildren(expression,
+	                                      [&](const Expression &child) { can_fail |= CanFailOnRow(child); });
+	return can_fail;
+}
+
 optional_ptr<const ColumnBinding> FindBinding(const Expression &expression) {
 	auto is_reference = expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;
 	return is_reference ? &expression.Cast<BoundColumnRefExpression>().Binding() : nullptr;
@@ -296,6 +317,10 @@ void PartialFragment::DescribeQuery(PartialQuery &query) {
 bool PartialFragment::IsDeterministic(ClientContext &context) const {
 	return std::all_of(described_expressions.begin(), described_expressions.end(),
 	                   [&](const Expression &expression) { return IsDeterministicExpression(context, expression); });
+}
+
+bool PartialFragment::CanThrow() const {
+	return std::any_of(described_expressions.begin(), described_expressions.end(), CanFailOnRow);
 }
 
 vector<JoinBound> PartialFragment::ListBounds(idx_t index) const {

@@ -26,6 +26,8 @@ public:
 	void DescribeQuery(PartialQuery &query);
 	// To be called after DescribeQuery.
 	bool IsDeterministic(ClientContext &context) const;
+	// To be called after DescribeQuery. Whether an expression of the fragment can fail on a row.
+	bool CanThrow() const;
 	// Returns JoinedInput::bounds for the join `path[index]`.
 	vector<JoinBound> ListBounds(idx_t index) const;
 

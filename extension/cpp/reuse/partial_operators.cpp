@@ -4,6 +4,7 @@
 #include "duckdb/common/vector/sequence_vector.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
+#include "duckdb/parallel/pipeline.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 
 namespace pailfs {
@@ -250,6 +251,14 @@ private:
 	rust::Slice<const uint8_t> unread_overflow;
 };
 
+// Whether an operator or the sink has ended a pipeline with the sink of `pipeline` before its source was exhausted, as
+// a LIMIT or a join with an empty build side does. PipelineExecutor::FinishProcessing records that only in this flag.
+bool HasStoppedEarly(Pipeline &pipeline) {
+	auto &sink = *pipeline.GetSink()->sink_state;
+	annotated_lock_guard<annotated_mutex> guard(sink.lock);
+	return !sink.CanBlock();
+}
+
 // Like an outer join, it is both an operator and, after all input, a source. The operator passes on the rows that
 // exceed the budget, so those are aggregated in parallel and never stored. The source returns all other rows.
 struct PhysicalPartialAggregate : PhysicalPartialOperator {
@@ -317,11 +326,13 @@ struct PhysicalPartialAggregate : PhysicalPartialOperator {
 		if (!rows.bytes) {
 			// The pipelines of a cancelled query can end early.
 			context.client.InterruptCheck();
-			if (op_state->Cast<AggregationState>().unflushed_count != 0) {
+			// The result then needs none of the missing rows, but a partial does.
+			auto has_all_input = !HasStoppedEarly(*context.pipeline);
+			if (has_all_input && op_state->Cast<AggregationState>().unflushed_count != 0) {
 				throw InvalidInputException("pailfs: a thread has not flushed the rows of its partial aggregate");
 			}
 			query->EnsureExecution(context.client);
-			rows.bytes = query->FinishExecution(context.client);
+			rows.bytes = query->FinishExecution(context.client, has_all_input);
 			rows.unread_bytes = {rows.bytes->data(), rows.bytes->size()};
 		}
 		if (rows.unread_bytes.empty()) {

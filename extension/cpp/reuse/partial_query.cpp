@@ -7,6 +7,7 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
+#include "reuse/settings_version.hpp"
 #include "reuse/vector_bounds.hpp"
 #include "reuse/vector_keys.hpp"
 #include "tuning/zone_filters.hpp"
@@ -318,6 +319,9 @@ std::optional<vector<ScanRange>> PartialQuery::SelectRanges(ClientContext &conte
 	    select_partials(request, {columns.data(), columns.size()}, {window_keys.data(), window_keys.size()},
 		                reader.zones, table, store, *admission->state);
 	table.RethrowError();
+	if (GetSettingsVersion(context) != settings_version) {
+		return std::nullopt;
+	}
 	store.cache.RecordHits(selection->count_reused());
 	store.cache.RecordMisses(selection->count_scanned());
 	vector<ScanRange> ranges;
@@ -336,9 +340,10 @@ void PartialQuery::EnsureExecution(ClientContext &context) {
 	}
 }
 
-rust::Vec<uint8_t> PartialQuery::FinishExecution(ClientContext &context) const {
+rust::Vec<uint8_t> PartialQuery::FinishExecution(ClientContext &context, bool has_all_input) const {
 	CacheStore store(context, *this);
-	auto rows = (*execution)->finish_scan(store, *admission->state);
+	auto may_record = has_all_input && GetSettingsVersion(context) == settings_version;
+	auto rows = (*execution)->finish_scan(store, *admission->state, may_record);
 	store.RethrowError();
 	return rows;
 }

@@ -54,11 +54,13 @@ public:
 	                                              ZoneReader &reader) override;
 	// Gives the execution one unit with all rows, unless the scan has selected row groups.
 	void EnsureExecution(ClientContext &context);
-	// Records the new partials, and returns all rows except those that `execution` has refused.
-	rust::Vec<uint8_t> FinishExecution(ClientContext &context) const;
+	// Returns all rows except those that `execution` has refused. Records the new partials if `has_all_input`.
+	rust::Vec<uint8_t> FinishExecution(ClientContext &context, bool has_all_input) const;
 
-	// Covers the operators, the settings, and all filters but `range_filters`.
+	// Covers the operators, and all filters but `range_filters`.
 	ReuseKey fragment_key {};
+	// GetSettingsVersion before the statement was bound. With another one, nothing is reused or recorded.
+	idx_t settings_version = 0;
 	vector<RangeFilter> range_filters;
 	vector<JoinedInput> joined_inputs;
 	// The storage indexes of the scanned columns.

@@ -144,6 +144,7 @@ pub(crate) mod ffi {
             self: &PartialExecution,
             store: &PartialStore,
             admission: &PartialAdmission,
+            may_record: bool,
         ) -> Vec<u8>;
     }
 }

@@ -147,8 +147,13 @@ impl PartialExecution {
         self.0.add_rows((slice.index, slice.first_row), rows, input_count, output_count)
     }
 
-    fn finish_scan(&self, store: &ffi::PartialStore, admission: &PartialAdmission) -> Vec<u8> {
-        self.0.finish_scan(store, &admission.0)
+    fn finish_scan(
+        &self,
+        store: &ffi::PartialStore,
+        admission: &PartialAdmission,
+        may_record: bool,
+    ) -> Vec<u8> {
+        self.0.finish_scan(store, &admission.0, may_record)
     }
 }
 

@@ -218,16 +218,27 @@ impl Execution {
     }
 
     /// To be called once the scan has ended without an error. Returns the reused and the added rows,
-    /// in the order of the table.
-    pub fn finish_scan(&self, store: &impl PartialStore, admission: &Admission) -> Vec<u8> {
+    /// in the order of the table. Without `may_record`, as after an early end of the scan, it
+    /// records no partial.
+    pub fn finish_scan(
+        &self,
+        store: &impl PartialStore,
+        admission: &Admission,
+        may_record: bool,
+    ) -> Vec<u8> {
         let limit = SMALL_ROW_COUNT.max(self.input_row_count.load(Relaxed) / MIN_REDUCTION);
         let is_useful = self.has_selection && self.output_row_count.load(Relaxed) <= limit;
         // The rows above the budget cost more than in DuckDB's plan, in every execution.
         let has_overflowed = self.added_bytes.load(Relaxed) > self.budget_bytes;
         let min_reused_count = if has_overflowed { self.get_counts().scanned.max(1) } else { 1 };
-        admission.record_outcome(is_useful, self.reused_count >= min_reused_count);
-        *admission.slice_size.lock() = self.get_slice_size();
-        let additions = is_useful.then(HashMap::new);
+        if may_record {
+            admission.record_outcome(is_useful, self.reused_count >= min_reused_count);
+            *admission.slice_size.lock() = self.get_slice_size();
+        } else if has_overflowed {
+            // A LIMIT has stopped at the first rows above the budget. DuckDB's plan stops sooner.
+            admission.record_outcome(false, false);
+        }
+        let additions = (is_useful && may_record).then(HashMap::new);
         let mut output = Output { rows: Vec::new(), part_count: 0, additions };
         for node in &self.nodes {
             self.collect_rows(node, store, &mut output);

@@ -11,7 +11,8 @@
 //! - A partial's key covers the query, the node's rows, and each window that it leaves undecided.
 //!   So an entry is never invalid, and a window can slide.
 //! - Each row that can match is in exactly one reused partial or one unit.
-//! - A partial is recorded only after a complete execution, and only if it has all of its rows.
+//! - A partial is recorded only after an execution that has read its whole input with the
+//!   settings of its key, and only if it has all of its rows.
 
 mod admission;
 mod execution;

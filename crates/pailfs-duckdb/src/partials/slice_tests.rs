@@ -122,7 +122,7 @@ impl Table {
                 start = rows.end;
             }
         }
-        total += sum_rows(&execution.finish_scan(&self.store, &self.admission));
+        total += sum_rows(&execution.finish_scan(&self.store, &self.admission, true));
         assert_eq!(total, self.list_values(0..self.rows.len() as u64).iter().sum::<u64>());
         execution.get_counts().scanned_rows
     }

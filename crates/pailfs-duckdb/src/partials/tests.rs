@@ -123,7 +123,7 @@ impl Table {
                 total += sum;
             }
         }
-        total += sum_rows(&execution.finish_scan(store, &Admission::default()));
+        total += sum_rows(&execution.finish_scan(store, &Admission::default(), true));
         assert_eq!(total, (0..ROW_GROUP_COUNT).map(|index| self.sum_row_group(index)).sum::<u64>());
         execution.get_counts().scanned
     }
