@@ -9,6 +9,7 @@ import pytest
 from e2e.support import wait_until, write_file
 from testkit.aws_home import (
     PROVIDER_CONFIGURATORS,
+    ROLE_ARN,
     SOURCE_SECRET_KEY,
     AwsHome,
     configure_assumed_role,
@@ -17,6 +18,7 @@ from testkit.aws_home import (
     configure_sso,
     configure_web_identity,
 )
+from testkit.aws_mocks import IDENTITY_TOKEN, MockServer
 from testkit.mount import Mount, run_pailfs
 from testkit.store_processes import ACCESS_KEY, SECRET_KEY
 
@@ -112,6 +114,43 @@ def test_named_profile_sets_keys_region_and_endpoint(aws, monkeypatch):
     monkeypatch.delenv("AWS_ENDPOINT_URL")
     aws.start_writer()
     assert "/eu-west-2/s3/" in aws.proxy.requests[0].headers["authorization"]
+
+
+@pytest.mark.parametrize("source", ["source_profile", "web_identity", "sso", "instance_role"])
+def test_exclusive_profile_sends_nothing_to_the_endpoints_of_the_variables(aws, cleanup, source):
+    role = f"[default]\nrole_arn = {ROLE_ARN}\n"
+    if source == "source_profile":
+        configure_assumed_role(aws)
+    elif source == "web_identity":
+        token_path = aws.write_file("token", IDENTITY_TOKEN)
+        aws.write_file("config", f"{role}web_identity_token_file = {token_path}\n")
+    elif source == "sso":
+        configure_sso(aws)
+    else:
+        configure_instance_role(aws)
+        aws.write_file("config", f"{role}credential_source = Ec2InstanceMetadata\n")
+    settings = f"[default]\nendpoint_url = {aws.provider.endpoint}\nservices = local\n"
+    services = f"[services local]\ns3 =\n  endpoint_url = {aws.proxy.endpoint}\n"
+    config = (aws.home / ".aws/config").read_text()
+    aws.write_file("config", config.replace("[default]\n", settings) + services)
+    other_store = cleanup.enter_context(MockServer(lambda request: (400, {}, "")))
+    names = [f"AWS_ENDPOINT_URL{suffix}" for suffix in ["", "_STS", "_SSO", "_SSO_OIDC"]]
+    aws.set_variables(PAILFS_PROFILE="default", **dict.fromkeys(names, other_store.endpoint))
+    if source == "instance_role":
+        # The mock lets only `source-key` assume the role.
+        aws.expect_error("Not authorized")
+    else:
+        aws.start_writer()
+    assert other_store.requests == []
+
+
+def test_exclusive_profile_without_keys_uses_no_other_provider(aws):
+    configure_container(aws)
+    configure_instance_role(aws)
+    aws.write_file("config", f"[default]\nendpoint_url = {aws.proxy.endpoint}\n")
+    aws.set_variables(PAILFS_PROFILE="default", AWS_ACCESS_KEY_ID="a", AWS_SECRET_ACCESS_KEY="b")
+    aws.expect_error("missing credentials")
+    assert aws.provider.requests == aws.proxy.requests == []
 
 
 def test_static_keys_without_a_region_contact_no_provider(aws, monkeypatch):

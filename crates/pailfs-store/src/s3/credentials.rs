@@ -1,13 +1,15 @@
 //! Credentials from the AWS SDK's default provider chain.
 
+use std::collections::HashMap;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
 use aws_config::default_provider::credentials::DefaultCredentialsChain;
 use aws_config::environment::EnvironmentVariableCredentialsProvider;
-use aws_config::profile::ProfileFileCredentialsProvider;
+use aws_config::profile::{Profile, ProfileFileCredentialsProvider, ProfileSet};
 use aws_config::provider_config::ProviderConfig;
+use aws_config::{BehaviorVersion, ConfigLoader};
 use aws_credential_types::Credentials;
 use aws_credential_types::provider::error::CredentialsError;
 use aws_credential_types::provider::{ProvideCredentials, SharedCredentialsProvider};
@@ -15,12 +17,20 @@ use aws_smithy_http_client::proxy::ProxyConfig;
 use aws_smithy_http_client::tls::rustls_provider::CryptoMode;
 use aws_smithy_http_client::tls::{Provider, TlsContext, TrustStore};
 use aws_smithy_http_client::{Builder, Connector};
+use aws_types::os_shim_internal::Env;
+use aws_types::sdk_config::SharedHttpClient;
 use tokio::time::timeout;
 
 use super::clock::SigningClock;
 use super::settings::Settings;
 use crate::remote::credential_cache::{CredentialSource, LOAD_TIMEOUT};
 use crate::{Result, StoreError};
+
+/// These name the files that define the profiles.
+const FILE_VARIABLES: [&str; 3] =
+    ["AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_LOGIN_CACHE_DIRECTORY"];
+/// The variables that locate the role of a container or an instance start with these.
+const MACHINE_ROLE_PREFIXES: [&str; 2] = ["AWS_CONTAINER_", "AWS_EC2_METADATA_"];
 
 pub(super) struct ProviderChain {
     pub settings: Settings,
@@ -43,20 +53,23 @@ fn configure_providers(settings: &Settings) -> Result<ProviderConfig> {
         .with_region(Some(settings.region.clone()))
         .with_use_fips(Some(settings.addressing.uses_fips))
         .with_use_dual_stack(Some(settings.addressing.uses_dual_stack));
-    let Some(ca_bundle) = &settings.ca_bundle else { return Ok(config) };
+    Ok(create_http_client(settings)?.into_iter().fold(config, ProviderConfig::with_http_client))
+}
+
+/// Returns `None` if the SDK's default client applies.
+fn create_http_client(settings: &Settings) -> Result<Option<SharedHttpClient>> {
+    let Some(ca_bundle) = &settings.ca_bundle else { return Ok(None) };
     let trust_store = TrustStore::empty().with_pem_certificate(ca_bundle.pem.clone());
     let tls_context = TlsContext::builder().with_trust_store(trust_store).build();
     let tls_context =
         tls_context.map_err(|error| StoreError::InvalidConfiguration(describe_error(&error)))?;
-    Ok(config.with_http_client(Builder::new().build_with_connector_fn(
-        move |timeouts, components| {
-            let mut builder = Connector::builder().proxy_config(ProxyConfig::from_env());
-            builder.set_connector_settings(timeouts.cloned());
-            builder.set_sleep_impl(components.and_then(|components| components.sleep_impl()));
-            let builder = builder.tls_provider(Provider::Rustls(CryptoMode::AwsLc));
-            builder.tls_context(tls_context.clone()).build()
-        },
-    )))
+    Ok(Some(Builder::new().build_with_connector_fn(move |timeouts, components| {
+        let mut builder = Connector::builder().proxy_config(ProxyConfig::from_env());
+        builder.set_connector_settings(timeouts.cloned());
+        builder.set_sleep_impl(components.and_then(|components| components.sleep_impl()));
+        let builder = builder.tls_provider(Provider::Rustls(CryptoMode::AwsLc));
+        builder.tls_context(tls_context.clone()).build()
+    })))
 }
 
 /// Returns the keys in the variables, if there are any and they apply.
@@ -65,13 +78,53 @@ pub(super) async fn load_variable_keys(settings: &Settings) -> Option<Credential
     keys.ok().filter(|_| !settings.is_profile_exclusive)
 }
 
+/// Returns the `credential_source` of the selected profile, or of one that it depends on.
+fn find_credential_source(profiles: &ProfileSet) -> Option<&str> {
+    let get_source = |profile: &&Profile| profiles.get_profile(profile.get("source_profile")?);
+    let chain =
+        std::iter::successors(profiles.get_profile(profiles.selected_profile()), get_source);
+    // The chain can have a cycle.
+    chain.take(profiles.profiles().count()).find_map(|profile| profile.get("credential_source"))
+}
+
+/// Returns the provider of a profile that replaces the `AWS_*` variables. The SDK would otherwise
+/// send the profile's identity token or signed request to `AWS_ENDPOINT_URL`, which is another store.
+async fn create_profile_provider(settings: &Settings) -> Result<SharedCredentialsProvider> {
+    let name = settings.profiles.selected_profile();
+    let source = find_credential_source(&settings.profiles);
+    if source.is_some_and(|source| source.eq_ignore_ascii_case("Environment")) {
+        // The profile asks for the variables' keys, which belong to the variables' endpoint.
+        let builder =
+            ProfileFileCredentialsProvider::builder().configure(&configure_providers(settings)?);
+        return Ok(SharedCredentialsProvider::new(builder.profile_name(name).build()));
+    }
+    let is_visible = |name: &str| {
+        !name.starts_with("AWS_")
+            || FILE_VARIABLES.contains(&name)
+            || (source.is_some() && MACHINE_ROLE_PREFIXES.iter().any(|text| name.starts_with(text)))
+    };
+    let mut variables: HashMap<_, _> = std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
+        .filter(|(name, _)| is_visible(name))
+        .collect();
+    if source.is_none() {
+        // Only the default chain accepts an environment. This disables its last other provider.
+        variables.insert("AWS_EC2_METADATA_DISABLED".into(), "true".into());
+    }
+    let loader = aws_config::defaults(BehaviorVersion::latest())
+        .env(Env::from(variables))
+        .profile_name(name)
+        .region(settings.region.clone())
+        .use_fips(settings.addressing.uses_fips)
+        .use_dual_stack(settings.addressing.uses_dual_stack);
+    let loader = create_http_client(settings)?.into_iter().fold(loader, ConfigLoader::http_client);
+    Ok(loader.load().await.credentials_provider().expect("the default chain is not disabled"))
+}
+
 /// Builds a new provider each time, because a provider reads the profile files only once.
 async fn load_credentials(settings: &Settings) -> Result<Credentials> {
     let provider = if settings.is_profile_exclusive {
-        let builder = ProfileFileCredentialsProvider::builder()
-            .configure(&configure_providers(settings)?)
-            .profile_name(settings.profiles.selected_profile());
-        SharedCredentialsProvider::new(builder.build())
+        Box::pin(create_profile_provider(settings)).await?
     } else if let Some(keys) = load_variable_keys(settings).await {
         // The chain starts with this provider too, but building it loads the TLS certificates.
         return Ok(keys);
