@@ -89,20 +89,28 @@ class Reader:
         parameters: object,
         min_version: int,
         max_staleness: float | None,
-        may_retry: bool = True,
+        first_error: BaseException | None = None,
     ) -> Cursor:
         cursor = self.cursor(min_version=min_version, max_staleness=max_staleness)
         try:
+            if first_error and not _is_repeatable(cursor, query):
+                raise first_error
             cursor._call_from(caller, "execute", query, parameters)
             return cursor
         except BaseException as error:
             # The traceback refers to the cursor, and would keep its snapshot open.
             cursor.close()
-            if not may_retry or not isinstance(error, MountError | duckdb.FatalException):
+            if first_error or not isinstance(error, MountError | duckdb.FatalException):
                 raise
             # A new daemon may lack the blocks of the current snapshot, so the retry polls it.
             max_staleness = 0 if isinstance(error, MountError) else max_staleness
-        return self._execute(caller, query, parameters, min_version, max_staleness, may_retry=False)
+            return self._execute(caller, query, parameters, min_version, max_staleness, error)
+
+
+def _is_repeatable(cursor: Cursor, query: str | duckdb.Statement) -> bool:
+    """Returns false if a statement before the failed one can have changed another database."""
+    statements = cursor.extract_statements(query) if isinstance(query, str) else [query]
+    return all(statement.type == duckdb.StatementType.SET for statement in statements[:-1])
 
 
 def open_reader(

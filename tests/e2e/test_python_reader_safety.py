@@ -94,3 +94,26 @@ def test_named_snapshot_keeps_its_version_after_a_daemon_failure(url, writer, op
         check_column("second")
     except pailfs.MountError as error:
         assert "monday" in str(error)
+
+
+@pytest.mark.parametrize(
+    ("first_statement", "expected_call_count"),
+    [("SET VARIABLE a = 1", 2), ("INSERT INTO memory.audit VALUES (1)", 1)],
+)
+def test_execute_repeats_no_statement_that_has_committed(
+    writer, open_reader, monkeypatch, first_statement, expected_call_count
+):
+    reader = open_reader(prepare_instance=lambda root: root.execute("CREATE TABLE audit (id INT)"))
+    call_from, queries = pailfs.Cursor._call_from, []
+
+    def fail_after_execution(cursor, caller, name, *arguments):
+        result = call_from(cursor, caller, name, *arguments)
+        if name == "execute":
+            queries.append(arguments[0])
+            raise pailfs.MountError("the daemon has exited")
+        return result
+
+    monkeypatch.setattr(pailfs.Cursor, "_call_from", fail_after_execution)
+    with pytest.raises(pailfs.MountError, match="the daemon has exited"):
+        reader.execute(f"{first_statement}; FROM items")
+    assert len(queries) == expected_call_count
