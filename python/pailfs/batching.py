@@ -1,8 +1,8 @@
 """Decides whether the statements of an `executemany` may share a transaction on a private cursor.
 
-They may if no value or check depends on the transaction, as `now()` does, or on the connection, as a
-temporary table or a variable does, and if nothing remains of an attempt that is rolled back, as a call of
-`nextval` does. In doubt, each statement commits alone.
+They may if no value or check depends on the transaction, as `now()` does, or on the connection, as
+a temporary table or a variable does, and if nothing remains of an attempt that is rolled back, as a
+call of `nextval` does. In doubt, each statement commits alone.
 
 Queries here use relations, because another thread can replace the result of `execute`.
 """
@@ -14,7 +14,8 @@ import duckdb
 from .sql import quote_identifier, quote_string
 
 _QUOTED_NAME = r'"(?:[^"]|"")+"'
-_NAME = rf"(?:\w+|{_QUOTED_NAME})"
+# DuckDB accepts `$` and every non-ASCII character in a name.
+_NAME = rf"(?:(?:[\w$]|[^\x00-\x7f])+|{_QUOTED_NAME})"
 _STATEMENT_PATTERN = re.compile(
     rf"\s*(?:insert\s+(?:or\s+\w+\s+)?into|update|delete\s+from)\s+"
     rf"(?:(?P<qualifier>{_NAME})\s*\.\s*)*(?P<table>{_NAME})(?P<rest>.*)",
@@ -37,7 +38,7 @@ _KEYWORD_BEFORE_PARENTHESIS = (
 )
 # A function, a view that can hide one, a comment, or a second statement.
 _EXPRESSION_PATTERN = re.compile(
-    rf"\b(?!(?:{_KEYWORD_BEFORE_PARENTHESIS})\b)\w+\s*\(|--|/\*|;\s*\S"
+    rf"\b(?!(?:{_KEYWORD_BEFORE_PARENTHESIS})\b)\w+\s*\(|(?:\$|[^\x00-\x7f])\s*\(|--|/\*|;\s*\S"
     rf"|\b(?:{_CLOCK_FUNCTION}|select|from|table|using|returning)\b",
     re.IGNORECASE,
 )

@@ -98,6 +98,13 @@ def run_case(connection, setup, query, parameters, probe):
             [(1, 7), (2, 8)],
             "FROM s.t",
         ),
+        (
+            "CREATE TABLE t (id INT); CREATE TABLE t$1 AS SELECT 1 AS id;"
+            "CREATE TEMP TABLE t$1 (id INT)",
+            "DELETE FROM t$1 WHERE id = ?",
+            [(1,), (2,)],
+            "DROP TABLE temp.t$1; FROM t$1",
+        ),
     ],
     ids=[
         "plain",
@@ -116,6 +123,7 @@ def run_case(connection, setup, query, parameters, probe):
         "check on a variable",
         "check with a temporary macro",
         "check with a stored macro",
+        "name with a dollar sign",
     ],
 )
 def test_outcome_is_that_of_a_local_database(open_writer, setup, query, parameters, probe):

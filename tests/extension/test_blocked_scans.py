@@ -1,4 +1,4 @@
-"""A scan that waits for the store delays no other query of its instance, and ends with its query."""
+"""A scan that waits for the store delays no other query, and ends with its own query."""
 
 from concurrent.futures import ThreadPoolExecutor
 
