@@ -36,6 +36,8 @@ static DOES_SIGINT_CANCEL: AtomicBool = AtomicBool::new(false);
 /// The [`read_clock`] time of the last SIGINT.
 static SIGINT_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
 static SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The value of [`SIGINT_COUNT`] when no SIGINT was last found to be pending.
+static HANDLED_SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
 /// True while the main thread commits.
 static IS_DEFERRING: AtomicBool = AtomicBool::new(false);
 static HAS_DEFERRED_SIGINT: AtomicBool = AtomicBool::new(false);
@@ -88,8 +90,7 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     if blocked_for < MIN_BLOCKED_DURATION {
         return Ok(());
     }
-    let sigint_at = Duration::from_millis(SIGINT_MILLISECONDS.load(SeqCst));
-    if IsQueryInterrupted() || (is_main_thread() && sigint_at + blocked_for >= read_clock()) {
+    if IsQueryInterrupted() || (is_main_thread() && has_unhandled_sigint(blocked_for)) {
         if is_main_thread() {
             // The error states the commit's outcome, so no `KeyboardInterrupt` may replace it.
             HAS_DEFERRED_SIGINT.store(false, SeqCst);
@@ -100,11 +101,28 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether the main thread, which has been blocked for `blocked_for`, has a SIGINT that Python
+/// has not raised yet. That can have arrived at any time since Python entered the call.
+fn has_unhandled_sigint(blocked_for: Duration) -> bool {
+    let sigint_count = count_sigints();
+    if sigint_count == HANDLED_SIGINT_COUNT.load(SeqCst) {
+        return false;
+    }
+    let sigint_at = Duration::from_millis(SIGINT_MILLISECONDS.load(SeqCst));
+    let is_unhandled = sigint_at + blocked_for >= read_clock()
+        || HAS_DEFERRED_SIGINT.load(SeqCst)
+        || has_pending_python_sigint() == Some(true);
+    if !is_unhandled {
+        HANDLED_SIGINT_COUNT.store(sigint_count, SeqCst);
+    }
+    is_unhandled
+}
+
 /// Counts a SIGINT, and returns whether the next handler gets it now.
 fn count_sigint() -> bool {
     if DOES_SIGINT_CANCEL.load(SeqCst) {
-        SIGINT_COUNT.fetch_add(1, SeqCst);
         SIGINT_MILLISECONDS.store(read_clock().as_millis() as u64, SeqCst);
+        SIGINT_COUNT.fetch_add(1, SeqCst);
         if IS_DEFERRING.load(SeqCst) {
             HAS_DEFERRED_SIGINT.store(true, SeqCst);
             return false;
@@ -204,6 +222,20 @@ fn run_with_gil<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
         release_gil(gil_state);
         result
     }
+}
+
+/// Returns whether Python has received a SIGINT whose handler has not run, and leaves that pending.
+fn has_pending_python_sigint() -> Option<bool> {
+    // SAFETY: The types are those of Python's stable ABI.
+    run_with_gil(|| unsafe {
+        let take_sigint: extern "C" fn() -> c_int = find_function(c"PyOS_InterruptOccurred")?;
+        let set_sigint: extern "C" fn() = find_function(c"PyErr_SetInterrupt")?;
+        let is_pending = take_sigint() != 0;
+        if is_pending {
+            set_sigint();
+        }
+        Some(is_pending)
+    })
 }
 
 /// Evaluates `signal.getsignal(SIGINT) is signal.default_int_handler`.

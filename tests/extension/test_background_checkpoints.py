@@ -212,7 +212,32 @@ def test_sigint_during_a_close_ends_only_a_blocked_checkpoint(start_python, tmp_
     ), line
 
 
-@pytest.mark.parametrize("statement", ["UPDATE items SET value = 0", "CREATE TABLE other (id INT)"])
+def test_sigint_that_precedes_the_wait_of_a_close_ends_it(start_python, tmp_path):
+    process = start_python(f"""
+        import ctypes, functools, operator
+        from extension.attachments import *
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        writer = attach_volume(url, {str(tmp_path / "writer")!r}, writer=True)
+        writer.execute("CREATE TABLE items (id INT); USE memory")
+        writer.execute("SET debug_checkpoint_sleep_ms = 3000; SET wal_autocheckpoint_entries = 1")
+        library = ctypes.CDLL(None)
+        send_sigint = functools.partial(getattr(library, "raise"), int(signal.SIGINT))
+        cursor = writer.cursor().execute("INSERT INTO db.items VALUES (1)")
+        calls = [send_sigint, functools.partial(library.usleep, 100_000), cursor.close]
+        try:
+            with pause_daemon(writer):
+                # Python runs no signal handler between the calls of one `map`.
+                list(map(operator.call, calls))
+        except KeyboardInterrupt:
+            print("interrupted", flush=True)
+    """)
+    assert process.read_line() == "interrupted"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["UPDATE items SET value = 0", "DELETE FROM items", "CREATE TABLE other (id INT)"],
+)
 def test_interrupt_ends_a_statement_that_waits_for_a_blocked_checkpoint(attach, statement):
     writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT")
     # An open transaction prevents the vacuum, during which no other one would start.

@@ -56,14 +56,19 @@ public:
 		auto has_ended = [&] { return !is_joinable || stage == Stage::ENDED; };
 		// GCC 12's ThreadSanitizer misses a wait with the steady clock.
 		auto get_deadline = [] { return std::chrono::system_clock::now() + INTERRUPT_CHECK_INTERVAL; };
-		for (uint64_t waited = 0; !state_changed->wait_until(guard, get_deadline(), has_ended);) {
-			waited += INTERRUPT_CHECK_INTERVAL.count();
-			auto is_interrupted = waiter == Waiter::CLIENT && is_wait_interrupted(waited);
+		auto started_at = std::chrono::steady_clock::now();
+		for (bool is_interrupted = false; !state_changed->wait_until(guard, get_deadline(), has_ended);) {
+			auto waited =
+			    NumericCast<uint64_t>((std::chrono::steady_clock::now() - started_at) / std::chrono::milliseconds(1));
+			// The check can take Python's lock, under which `fork` waits here.
+			guard.unlock();
+			is_interrupted = is_interrupted || (waiter == Waiter::CLIENT && is_wait_interrupted(waited));
+			guard.lock();
 			// This ends only a call that the store blocks, as it would inside a commit.
 			if (is_interrupted && context) {
 				context->Interrupt();
 			}
-			if (waited >= TIMEOUT_MILLISECONDS && (is_interrupted || waiter != Waiter::CLIENT)) {
+			if (waited >= TIMEOUT_MILLISECONDS && !has_ended() && (is_interrupted || waiter != Waiter::CLIENT)) {
 				if (waiter == Waiter::FORK) {
 					return;
 				}
