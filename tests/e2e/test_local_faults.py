@@ -127,6 +127,28 @@ def test_writer_commits_at_the_descriptor_limit(start_python):
     assert process.read_line() == "[(1000000,)]"
 
 
+def test_writer_checkpoints_at_the_descriptor_limit(start_python):
+    """The other threads' calls often occupy every connection to the daemon."""
+    process = start_python("""
+        import contextlib, os, resource
+        from concurrent.futures import ThreadPoolExecutor
+        writer = pailfs.open_writer(url, config={"threads": 4})
+        writer.execute("CREATE TABLE items (id INT); SET wal_autocheckpoint_entries = 1")
+        def insert_rows(cursor):
+            for _ in range(10):
+                cursor.execute("INSERT INTO items VALUES (1); SELECT pailfs_version('pailfs')")
+        cursors = [writer.cursor() for _ in range(8)]
+        with ThreadPoolExecutor(8) as pool:
+            resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+            with contextlib.suppress(OSError):
+                while True:
+                    os.open(os.devnull, os.O_RDONLY)
+            list(pool.map(insert_rows, cursors))
+        print(writer.execute("SELECT count(*) FROM items").fetchall(), flush=True)
+    """)
+    assert process.read_line() == "[(80,)]"
+
+
 def test_directory_volume_commits_on_a_slow_disk(attach, preload_fault, tmp_path):
     marker = preload_fault("fsync")
     options = {"url": f"file://{tmp_path}/volume", "mount_options": ["--sync-timeout=30s"]}

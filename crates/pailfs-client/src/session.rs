@@ -15,7 +15,7 @@ use crate::thread_check::check_thread_wait;
 use crate::writer_group::GroupMembership;
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
 
-/// How long a change waits for an idle connection, or a file descriptor for a new one.
+/// How long a writer's call waits for an idle connection, or a file descriptor for a new one.
 const DESCRIPTOR_TIMEOUT: Duration = Duration::from_secs(60);
 const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -44,11 +44,6 @@ pub struct Session {
     check_interrupt: InterruptCheck,
     /// Of a writer, until the session is closed.
     pub(crate) membership: Mutex<Option<GroupMembership>>,
-}
-
-fn is_file_change(request: &Request) -> bool {
-    use Request::{Close, Flush, SetSize, Sync, Write};
-    matches!(request, Write { .. } | Flush { .. } | SetSize { .. } | Sync { .. } | Close { .. })
 }
 
 fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {
@@ -197,10 +192,10 @@ impl Session {
             let connection = loop {
                 let idle_connection = call.take_connection();
                 match idle_connection.map_or_else(|| self.join_session(&check_wait), Ok) {
-                    // A failed change would end the writer, although nothing has been sent.
+                    // Any failed call of a commit or a checkpoint would end the writer.
                     Err(error)
                         if error.kind == ErrorKind::DaemonFailed
-                            && is_file_change(request)
+                            && self.membership.lock().is_some()
                             && started_at.elapsed() < DESCRIPTOR_TIMEOUT =>
                     {
                         check_wait(started_at.elapsed())?;
