@@ -12,7 +12,7 @@ from golden.upload import upload_golden_volume
 from testkit.mount import run_pailfs
 
 
-@pytest.fixture(params=["format-1", "format-2", "format-3"])
+@pytest.fixture(params=["format-1", "format-2", "format-3", "release-c98c3b9c"])
 def expected_digests(request, store):
     return upload_golden_volume(store, request.param)
 
@@ -57,8 +57,19 @@ def test_history_and_settings_of_format_2(store, url, tmp_path):
     assert compute_digests(tmp_path / "point") == expected_digests["restore_point"]
 
 
-def test_commit_journal_of_format_3(store, url, tmp_path):
-    expected_commits = upload_golden_volume(store, "format-3")["commits"]
+def test_branch_of_c98c3b9c_keeps_every_byte(store, start_mount, url, tmp_path):
+    expected_digests = upload_golden_volume(store, "release-c98c3b9c")["branch"]
+    start_mount("writer", writer=True).unmount()
+    run_successfully("gc", url)
+    branch_url = store.get_url("branch")
+    run_successfully("verify", branch_url)
+    run_successfully("export", branch_url, tmp_path / "out", "--keep-wal")
+    assert compute_digests(tmp_path / "out") == expected_digests
+
+
+@pytest.mark.parametrize("name", ["format-3", "release-c98c3b9c"])
+def test_commit_journal_of_format_3(store, url, tmp_path, name):
+    expected_commits = upload_golden_volume(store, name)["commits"]
     assert len(expected_commits) == 2 and store.list_objects("volume/commits/")
     listed_commits = json.loads(run_successfully("history", url, "--commits", "--json"))
     for commit in expected_commits:

@@ -1,10 +1,11 @@
 """Writes a golden volume with the current binary: `python tests/golden/generate.py DIRECTORY`.
 
-Run it once for each new format version, and never again for an old one. The volume has every kind
-of stored structure that outlives a process: log objects, a table, inline entries and objects,
-deleted ranges, retired objects, hints, a lease, confirmed and deleted named snapshots, and since
-format 2 restore points and a lowered minimum age. Since format 3 it is a promoted replica, and its
-named snapshot is from before the promotion. Its commit journal has a segment and inline entries.
+Run it once for each new format version and each release, and never again for an old one. The volume
+has every kind of stored structure that outlives a process: log objects, a table, inline entries and
+objects, deleted ranges, retired objects, hints, a lease, confirmed and deleted named snapshots, and
+since format 2 restore points and a lowered minimum age. Since format 3 it is a promoted replica,
+and its named snapshot is from before the promotion. Its commit journal has a segment and inline
+entries. Since c98c3b9c it has a branch, which starts from a journaled commit.
 """
 
 import hashlib
@@ -28,6 +29,7 @@ SECOND_SESSION = """
     INSERT INTO items SELECT range, 'item ' || range FROM range(1000, 1100)"""
 # More than fit inline in the manifest, so that the index has a table.
 SPARSE_CHUNK_COUNT = 300
+OBJECT_DIRECTORIES = {"volume/": "objects", "branch/": "branch-objects"}
 
 
 def compute_digests(directory):
@@ -91,6 +93,12 @@ def write_volume(store, scratch):
         (mount.latest / "journaled").unlink()
         point_digests = compute_digests(mount.latest)
         mount.unmount()
+    branch_url = store.get_url("branch")
+    run_command("branch", "create", url, branch_url, "--at-version", str(commits[-1]["version"]))
+    with Mount(branch_url, scratch / "branch", writer=True, environment=environment) as mount:
+        (mount.latest / "branched").write_bytes(b"only in the branch")
+        branch_digests = compute_digests(mount.latest)
+        mount.unmount()
     # This writer is killed, and its upload never lands: its commit exists only in the manifest.
     for prefix in ("/logs/", "/history/"):
         store.add_rule("black_hole", method="PUT", key_contains=prefix)
@@ -100,7 +108,7 @@ def write_volume(store, scratch):
     run_command("export", url, scratch / "latest", "--keep-wal")
     latest_digests = compute_digests(scratch / "latest")
     digests = {"latest": latest_digests, "first": named_digests, "restore_point": point_digests}
-    return digests | {"commits": commits}
+    return digests | {"commits": commits, "branch": branch_digests}
 
 
 def main():
@@ -108,10 +116,11 @@ def main():
     output_directory.mkdir()
     with Store(latency_ms=(0, 0)) as store, tempfile.TemporaryDirectory() as scratch:
         digests = write_volume(store, Path(scratch))
-        for key in store.list_objects("volume/"):
-            path = output_directory / "objects" / key.partition("/")[2]
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(store.get_object(key))
+        for prefix, name in OBJECT_DIRECTORIES.items():
+            for key in store.list_objects(prefix):
+                path = output_directory / name / key.removeprefix(prefix)
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(store.get_object(key))
     (output_directory / "sha256.json").write_text(json.dumps(digests, indent=2) + "\n")
 
 

@@ -3,10 +3,14 @@
 import json
 from pathlib import Path
 
+from golden.generate import OBJECT_DIRECTORIES
+
 
 def upload_golden_volume(store, name):
     """Uploads the volume `name` to the prefix `volume`, and returns the digests of its files."""
-    objects = Path(__file__).parent / name / "objects"
-    for path in filter(Path.is_file, objects.rglob("*")):
-        store.put_object(f"volume/{path.relative_to(objects)}", path.read_bytes())
-    return json.loads((objects.parent / "sha256.json").read_text())
+    directory = Path(__file__).parent / name
+    for prefix, objects_name in OBJECT_DIRECTORIES.items():
+        objects = directory / objects_name
+        for path in filter(Path.is_file, objects.rglob("*")):
+            store.put_object(f"{prefix}{path.relative_to(objects)}", path.read_bytes())
+    return json.loads((directory / "sha256.json").read_text())
