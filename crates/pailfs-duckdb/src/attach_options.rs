@@ -57,7 +57,7 @@ pub struct AttachOptions {
     /// What a writer does if the volume has a live one.
     pub if_active: IfActive,
     /// The first given option of [`LOCAL_OPTIONS`].
-    local_option: Option<&'static str>,
+    pub(crate) local_option: Option<&'static str>,
 }
 
 fn reject_option<T>(message: String) -> Result<T> {

@@ -191,6 +191,7 @@ fn create_options(socket: String) -> AttachOptions {
         is_main_database: false,
         is_takeover: false,
         if_active: Default::default(),
+        local_option: None,
     }
 }
 
