@@ -1,6 +1,7 @@
 """The volumes of one daemon share its resources, and no fault, key or cache entry."""
 
 import json
+import resource
 import shlex
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -242,6 +243,38 @@ def test_volume_of_a_dead_client_is_closed(store, writers, start_python, open_re
     process.kill()
     wait_until(lambda: count_leases() == 1)
     assert reader.execute("FROM items").fetchall() == [("a",)]
+
+
+def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(store, writers, create_tenants):
+    writers.execute(f"CREATE TABLE a.large AS {LARGE_TABLE}; CHECKPOINT a")
+    first_readers = create_tenants("readers")
+    first_readers.attach_volume("a")
+    [pid] = first_readers.list_daemon_pids(["a"])
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (128, 128))
+    # Each attachment has its own session, and all share one volume of the daemon.
+    readers, names = create_tenants("readers"), [f"reader_{index}" for index in range(40)]
+    with pytest.raises(duckdb.IOException, match="ulimit -Hn"):
+        for name in names:
+            readers.attach_volume("a", name)
+    open_names = names[: names.index(name)]
+    assert len(open_names) >= 128 // 8
+    assert readers.list_daemon_pids(open_names) == {pid}
+
+    # The scans' further connections are refused, so they wait for their reserved ones.
+    store.set_network(latency_ms=(20, 20))
+    query = "SELECT count(DISTINCT id >> 60) FROM {}.large"
+    with ThreadPoolExecutor(8) as pool:
+        results = list(pool.map(lambda name: readers.execute(query.format(name)), open_names))
+    assert results == [[(16,)]] * len(open_names)
+    readers.execute(f"DETACH {open_names[0]}")
+    wait_until(lambda: can_attach(readers, name))
+
+
+def can_attach(readers, alias):
+    with suppress(duckdb.IOException):
+        readers.attach_volume("a", alias)
+        return True
+    return False
 
 
 def test_closed_volumes_leave_no_descriptor(writers, readers):

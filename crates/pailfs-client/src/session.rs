@@ -11,7 +11,7 @@ use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
-use crate::thread_check::check_thread_wait;
+use crate::thread_check::{check_start_of_wait, check_thread_wait};
 use crate::writer_group::GroupMembership;
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
 
@@ -190,19 +190,26 @@ impl Session {
             let mut call = self.pool.start_call(is_read, &check_wait)?;
             let started_at = Instant::now();
             let connection = loop {
-                let idle_connection = call.take_connection();
-                match idle_connection.map_or_else(|| self.join_session(&check_wait), Ok) {
+                if let Some(connection) = call.take_connection() {
+                    break connection;
+                }
+                match self.join_session(&check_wait) {
+                    Ok(Some(connection)) => break connection,
                     // Any failed call of a commit or a checkpoint would end the writer.
                     Err(error)
-                        if error.kind == ErrorKind::DaemonFailed
-                            && self.membership.lock().is_some()
-                            && started_at.elapsed() < DESCRIPTOR_TIMEOUT =>
+                        if error.kind != ErrorKind::DaemonFailed
+                            || self.membership.lock().is_none()
+                            || started_at.elapsed() >= DESCRIPTOR_TIMEOUT =>
                     {
-                        check_wait(started_at.elapsed())?;
-                        std::thread::sleep(DESCRIPTOR_RETRY_INTERVAL);
+                        return Err(error);
                     }
-                    result => break result?,
+                    Ok(None) | Err(_) => {}
                 }
+                let blocked_for = started_at.elapsed();
+                check_wait(blocked_for).and_then(|()| check_thread_wait(blocked_for))?;
+                std::thread::sleep(
+                    (blocked_for / 4).clamp(DESCRIPTOR_RETRY_INTERVAL, CHECK_INTERVAL),
+                );
             };
             connection.send_request(request, payload, &check_wait)?;
             let check_reply_wait = |blocked_for| {
@@ -214,6 +221,9 @@ impl Session {
             {
                 self.pending_writes.lock().push(connection);
                 return Err(error);
+            }
+            if is_read {
+                check_start_of_wait(&connection)?;
             }
             let reply = connection.receive_reply(output, &check_reply_wait)?;
             call.connection = Some(connection);
@@ -264,20 +274,17 @@ impl Session {
         if connection.is_readable() { Ok(()) } else { result }
     }
 
-    fn join_session(&self, check_wait: &dyn Fn(Duration) -> Result<()>) -> Result<Connection> {
-        let connection = self.start_joining(check_wait)?;
-        connection.receive_reply::<u64>(&mut [], check_wait)??;
-        Ok(connection)
-    }
-
-    /// Returns a new connection, on which the reply to a [`Request::Hello`] is pending.
-    pub(crate) fn start_joining(
+    /// Returns `None` if the daemon has no descriptor for a further connection of this session.
+    fn join_session(
         &self,
         check_wait: &dyn Fn(Duration) -> Result<()>,
-    ) -> Result<Connection> {
+    ) -> Result<Option<Connection>> {
         let connection = Connection::connect_to_daemon(&self.address.name)?;
         connection.send_request(&create_hello(&self.address, Some(self.id)), &[], check_wait)?;
-        Ok(connection)
+        match connection.receive_reply::<u64>(&mut [], check_wait)? {
+            Err(Error { kind: ErrorKind::DaemonFailed, .. }) => Ok(None),
+            reply => reply.map(|_| Some(connection)),
+        }
     }
 }
 

@@ -376,6 +376,7 @@ pub(crate) async fn serve_connection(server: Arc<Server>, stream: UnixStream) ->
         () = session.shutdown.cancelled() => {}
         () = wait_for_exit(credentials.pid()), if is_owner => {}
     }
+    session.connections.remove_connection();
     if is_owner {
         server.close_session(&session);
     }

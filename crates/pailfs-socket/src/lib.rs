@@ -4,6 +4,7 @@
 //! connection from another uid is closed unread, and a session needs the daemon's token.
 
 mod connection;
+mod descriptors;
 mod error;
 mod reader;
 mod server;
@@ -13,5 +14,6 @@ mod writer;
 
 pub use connection::opening::{ABANDONED_OPEN_TIMEOUT, OpeningClient};
 pub use connection::overlay::OverlayServer;
+pub use descriptors::DescriptorPermit;
 pub use reader::convert_source;
 pub use server::{CheckManifest, OpenWriter, Server, ServerConfig, accept_connection, bind_socket};

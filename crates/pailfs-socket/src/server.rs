@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::reply_budget::ReplyBudget;
 use crate::connection::serve_connection;
+use crate::descriptors::SessionConnections;
 use crate::error::describe_invalid_request;
 use crate::session::Session;
 
@@ -192,7 +193,7 @@ impl Server {
         })
     }
 
-    /// Starts a session, or returns the session `session_id`.
+    /// Starts a session, or adds a connection to the session `session_id`.
     pub(crate) fn open_session(
         &self,
         protocol_version: u32,
@@ -208,15 +209,18 @@ impl Server {
         }
         self.check_token(token)?;
         if let Some(id) = session_id {
-            return self.sessions.borrow().get(&id).cloned().ok_or_else(create_ended_error);
+            let session =
+                self.sessions.borrow().get(&id).cloned().ok_or_else(create_ended_error)?;
+            session.connections.add_connection()?;
+            return Ok(session);
         }
         let mut next_id = self.next_session_id.lock();
         let id = next_id.ok_or_else(create_ended_error)?;
         if self.config.open_writer.is_some() && !self.sessions.borrow().is_empty() {
             return Err(describe_invalid_request("the writer's daemon has a client already"));
         }
+        let session = Arc::new(Session::new(id, SessionConnections::new()?));
         *next_id = Some(id + 1);
-        let session = Arc::new(Session::new(id));
         self.sessions.send_modify(|sessions| drop(sessions.insert(id, session.clone())));
         Ok(session)
     }

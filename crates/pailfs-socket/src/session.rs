@@ -12,6 +12,7 @@ use pailfs_vfs::{SnapshotDirectory, WritableFile};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::descriptors::SessionConnections;
 use crate::error::describe_invalid_request;
 
 #[derive(Clone)]
@@ -25,6 +26,7 @@ pub(crate) struct Session {
     pub id: u64,
     /// Ends all connections of the session.
     pub shutdown: CancellationToken,
+    pub connections: SessionConnections,
     handles: Mutex<HashMap<u64, Handle>>,
     /// For each snapshot's handle, the tokens of the manifests that the client can have.
     manifest_tokens: Mutex<HashMap<u64, Vec<Arc<Version>>>>,
@@ -34,9 +36,10 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(id: u64) -> Self {
+    pub fn new(id: u64, connections: SessionConnections) -> Self {
         Self {
             id,
+            connections,
             shutdown: CancellationToken::new(),
             handles: Mutex::default(),
             manifest_tokens: Mutex::default(),

@@ -3,17 +3,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use pailfs_client::DaemonAddress;
 use pailfs_engine::Volume;
-use pailfs_socket::Server;
-use rustix::process::{Resource, getrlimit};
+use pailfs_socket::{DescriptorPermit, Server};
 use tokio::sync::{SetOnce, watch};
 
 use crate::status::MountStatus;
-
-/// Its socket, one client's connections and process, and a connection to the store.
-const DESCRIPTORS_PER_VOLUME: u64 = 8;
 
 /// What further clients and the metrics need of an open volume.
 pub struct OpenVolume {
@@ -28,6 +24,7 @@ pub struct VolumeEntry {
     /// Identifies the volume's partition of the disk cache, and is unique in the table.
     pub cache_name: (String, u32),
     sharing_name: Option<String>,
+    _descriptors: DescriptorPermit,
     pub opened: SetOnce<OpenVolume>,
     pub removal: SetOnce<()>,
 }
@@ -86,14 +83,8 @@ impl VolumeTable {
                 "the daemon has {} open volumes, which is its --max-volumes: detach one first",
                 self.max_volume_count
             );
-            // A lack of descriptors would fail the volumes that are open.
-            let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-            ensure!(
-                state.entries.len() as u64 * DESCRIPTORS_PER_VOLUME < descriptor_limit,
-                "the daemon has {} open volumes, and may open {descriptor_limit} files: raise the \
-                 hard limit (ulimit -Hn) to {DESCRIPTORS_PER_VOLUME} for each volume",
-                state.entries.len()
-            );
+            let descriptors =
+                DescriptorPermit::reserve_volume().map_err(|error| anyhow!(error.message))?;
             // Two versions in one partition would sweep each other's chunks.
             let mut cache_name = (cache_name.to_owned(), 0);
             while state.entries.contains_key(&cache_name) {
@@ -102,6 +93,7 @@ impl VolumeTable {
             let entry = Arc::new(VolumeEntry {
                 cache_name: cache_name.clone(),
                 sharing_name: sharing_name.map(str::to_owned),
+                _descriptors: descriptors,
                 opened: SetOnce::new(),
                 removal: SetOnce::new(),
             });

@@ -1,0 +1,16 @@
+# Sessions exhaust the daemon's descriptors
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Four processes attached the same 24 volumes under `ulimit -Hn 256`. The daemon refused nothing, and then attaches and the open readers' queries blocked without a timeout.
+
+**Cause.** The daemon counted only volumes. Each session of each process takes 3 to 6 descriptors, and a burst of reads one for each read.
+
+**Fix.** A volume reserves one descriptor and a session five, from three quarters of the limit. Without them, the attach is refused. A session's further connections borrow what is free.
+If nothing is, the daemon refuses the connection, and the call waits for one of its session's own. Leaving it in the backlog would deadlock, since a client keeps idle connections for its waiting calls.
+
+**Limit.** The connections to the store have the remaining quarter, but no limit of their own.
+
+**Cost.** Attaches are refused from one session for every 6.7 descriptors. Idle sessions used to fit into about 4 each.
+
+**Test.** `test_daemon_refuses_the_sessions_that_exceed_its_descriptors` in `tests/e2e/test_many_volumes.py`.
