@@ -33,3 +33,32 @@ def test_commit_by_checkpoint_fails_if_an_undo_buffer_is_unreadable(attach, tmp_
     query = "SELECT sum(value), (SELECT count(*) FROM items), (SELECT count(*) FROM notes)"
     successor = attach("successor", writer=True)
     assert fetch_row(successor, f"{query} FROM counters") == (10, 500_000, 0)
+
+
+def test_running_query_survives_a_failed_rollback_of_its_rows(start_python, tmp_path, monkeypatch):
+    # glibc then overwrites freed memory.
+    monkeypatch.setenv("MALLOC_PERTURB_", "165")
+    process = start_python(f"""
+        import contextlib, duckdb
+        from extension.attachments import *
+        writer = attach_volume(url, {str(tmp_path / "client")!r}, writer=True, config={{"threads": 1}})
+        writer.execute("CREATE TABLE items AS SELECT range AS id, 1 AS value FROM range(2_000_000)")
+        query = writer.cursor().execute("CHECKPOINT db; FROM db.items")
+        rows = query.fetchmany(10)
+        update = writer.cursor()
+        update.execute("BEGIN; UPDATE db.items SET value = 5 WHERE id % 10 = 0 AND id > 1_000_000")
+        for kilobytes in range(200, 8000, 100):
+            with contextlib.suppress(duckdb.OutOfMemoryException):
+                writer.execute(f"SET memory_limit = '{{kilobytes}}KB'")
+                break
+        update.execute("ROLLBACK")
+        writer.execute("SET memory_limit = '1GB'")
+        rows += query.fetchall()
+        print(len(rows), sum(value for _, value in rows))
+        try:
+            writer.execute("INSERT INTO items VALUES (0, 0)")
+        except duckdb.Error as error:
+            print("a rollback has failed half-way" in str(error))
+    """)
+    assert process.read_line() == "2000000 2000000"
+    assert process.read_line() == "True"

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "duckdb/transaction/duck_transaction_manager.hpp"
+#include "duckdb/transaction/undo_buffer_allocator.hpp"
 #include "replay/catalog_changes.hpp"
 #include "replay/index_session.hpp"
 #include "replay/retained_columns.hpp"
@@ -48,6 +49,8 @@ public:
 	CatalogChanges replayed_changes;
 	// Whether CatalogOids::AssignOids must run: true after the load, and after each replayed schema change.
 	bool has_new_catalog_entries = true;
+	// The undo buffers of a writer's failed rollbacks. Guarded by DuckDB's transaction lock.
+	vector<unique_ptr<UndoBufferEntry>> failed_undo_entries;
 
 protected:
 	bool IsReplaying() const;

@@ -1,5 +1,6 @@
 #include "writer/commit_outcome.hpp"
 
+#include "private_members.hpp"
 #include "replay/replay_isolation.hpp"
 #include "tuning/committed_changes.hpp"
 
@@ -37,6 +38,20 @@ ErrorData ApplyCommit(ReplayManager &manager, const Writer &writer, ClientContex
 }
 
 void ApplyRollback(ReplayManager &manager, const Writer &writer, DuckTransaction &transaction) {
+	// DuckDB would free the undo buffer after a failure too, although tables still link to its updates. So the changes
+	// are undone first, and DuckDB ends a transaction that has none.
+	unique_ptr<UndoBufferEntry> undo_entries;
+	if (transaction.ChangesMade()) {
+		lock_guard<mutex> guard(GetTransactionLock(manager));
+		auto error = transaction.Rollback();
+		auto &allocator = GetUndoAllocator(GetUndoBuffer(transaction));
+		undo_entries = std::move(allocator.head);
+		allocator.tail = nullptr;
+		if (error.HasError()) {
+			RecordPartialChange(writer, "rollback", error);
+			manager.failed_undo_entries.push_back(std::move(undo_entries));
+		}
+	}
 	try {
 		manager.ReplayManager::RollbackTransaction(transaction);
 	} catch (std::exception &exception) {
