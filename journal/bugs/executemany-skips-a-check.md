@@ -15,3 +15,5 @@ Refusing every check with a function would have split the batches of `CHECK (len
 **Test.** The three `check` cases of `test_outcome_is_that_of_a_local_database`, and the tests that end in `do_not_split_a_batch`, in `tests/e2e/test_executemany.py`.
 
 A second tester found that a name ended at a `$` or a combining mark, so a batch missed the temporary table `orders$2024` and changed the stored one. Names now follow DuckDB's grammar.
+
+That tester also found that a duplicate of a collated key, which the commit reports, counted as an error of the store. The rows before it were then not saved one by one.

@@ -1,6 +1,7 @@
 """The writer: a DuckDB connection on a writer daemon of its own."""
 
 import os
+import re
 import sys
 import threading
 from collections.abc import Iterable, Mapping, Sequence
@@ -22,6 +23,10 @@ _CONCURRENT_METHODS = frozenset({"interrupt", "query_progress"})
 # These replace the connection's result.
 _STATEMENT_METHODS = frozenset(
     {"append", "begin", "checkpoint", "commit", "execute", "executemany", "rollback"}
+)
+# The extension checks some constraints only at the commit, which it then rolls back.
+_COMMIT_CONFLICT_PATTERN = re.compile(
+    r"[\w ]+: Failed to commit: pailfs: (?:conflict|Duplicate key)"
 )
 
 
@@ -130,6 +135,8 @@ def _is_batch_repeatable(error: duckdb.Error, is_committing: bool) -> bool:
     """Returns whether `error` can be due to a row, and proves that the batch is not saved."""
     if isinstance(error, duckdb.InterruptException | duckdb.ResourceInUseException):
         return False
+    if _COMMIT_CONFLICT_PATTERN.match(str(error)):
+        return True
     is_conflict = isinstance(error, duckdb.TransactionException | duckdb.ConstraintException)
     return not is_storage_error(error) and (is_conflict or not is_committing)
 

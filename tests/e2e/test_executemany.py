@@ -131,6 +131,13 @@ def test_outcome_is_that_of_a_local_database(open_writer, setup, query, paramete
     assert run_case(open_writer(), *case) == run_case(duckdb.connect(), *case)
 
 
+def test_rows_before_a_collated_duplicate_are_saved(open_writer):
+    writer = open_writer().execute("CREATE TABLE users (name TEXT COLLATE nocase PRIMARY KEY)")
+    with pytest.raises(duckdb.Error, match="Duplicate key"):
+        writer.executemany("INSERT INTO users VALUES (?)", [["ann"], ["bob"], ["Ann"], ["eve"]])
+    assert writer.execute("FROM users ORDER BY ALL").fetchall() == [("ann",), ("bob",)]
+
+
 def test_plain_statements_share_one_commit(open_writer):
     writer = open_writer().execute(TABLE)
     update = "UPDATE \"my table\" SET name = $2 || '!' WHERE id = $1"
