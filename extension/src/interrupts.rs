@@ -11,7 +11,8 @@
 #![expect(unsafe_code, reason = "signal handlers and Python's C API have no safe interface")]
 
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
@@ -23,6 +24,9 @@ use crate::bridge::ffi::IsQueryInterrupted;
 const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(1);
 /// The time that the program has to note a commit's success, unless it starts a query sooner.
 const SIGINT_DELAY: Duration = Duration::from_millis(250);
+/// A call that has committed returns its first rows within this time.
+const MAX_RESULT_DEFERRAL: Duration = Duration::from_secs(10);
+const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Python's C handler, once it has been seen.
 static PYTHON_HANDLER: AtomicUsize = AtomicUsize::new(0);
@@ -41,6 +45,8 @@ static HANDLED_SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
 /// True while the main thread commits.
 static IS_DEFERRING: AtomicBool = AtomicBool::new(false);
 static HAS_DEFERRED_SIGINT: AtomicBool = AtomicBool::new(false);
+/// The process that has a [`ResultDeferral`] in the upper half, and its number in the lower. Else 0.
+static RESULT_DEFERRAL_ID: AtomicU64 = AtomicU64::new(0);
 
 /// Keeps SIGINTs from Python until it is dropped. Has no effect outside the main thread.
 pub(crate) struct SigintDeferral;
@@ -63,6 +69,44 @@ impl Drop for SigintDeferral {
     }
 }
 
+/// Delays a SIGINT by [`SIGINT_DELAY`] until it is dropped. Python looks for signals while it waits for
+/// the rows of a statement that has committed before them.
+pub(crate) struct ResultDeferral {
+    _drop_signal: Option<Sender<()>>,
+}
+
+/// To be called before the commit. Has no effect outside the main thread.
+pub(crate) fn defer_sigints_for_result() -> Box<ResultDeferral> {
+    static DEFERRAL_COUNT: AtomicU32 = AtomicU32::new(0);
+    if !is_main_thread() || !DOES_SIGINT_CANCEL.load(SeqCst) {
+        return Box::new(ResultDeferral { _drop_signal: None });
+    }
+    let id = u64::from(std::process::id()) << 32 | u64::from(DEFERRAL_COUNT.fetch_add(1, SeqCst));
+    let end_deferral = move || RESULT_DEFERRAL_ID.compare_exchange(id, 0, SeqCst, SeqCst).is_ok();
+    let (sender, receiver) = channel();
+    RESULT_DEFERRAL_ID.store(id, SeqCst);
+    // A signal handler cannot start a thread.
+    let watcher = thread::Builder::new().spawn(move || {
+        let mut duration = Duration::ZERO;
+        while receiver.recv_timeout(RESULT_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            if !IS_DEFERRING.load(SeqCst) {
+                duration += RESULT_POLL_INTERVAL;
+                if HAS_DEFERRED_SIGINT.load(SeqCst) || duration >= MAX_RESULT_DEFERRAL {
+                    break;
+                }
+            }
+        }
+        if end_deferral() && HAS_DEFERRED_SIGINT.load(SeqCst) {
+            thread::sleep(SIGINT_DELAY);
+            send_deferred_sigint();
+        }
+    });
+    if watcher.is_err() {
+        end_deferral();
+    }
+    Box::new(ResultDeferral { _drop_signal: Some(sender) })
+}
+
 /// Cancels the query that the main thread is starting, if the last commit has deferred a SIGINT.
 pub(crate) fn deliver_deferred_sigint() {
     if HAS_DEFERRED_SIGINT.load(SeqCst) && !IS_DEFERRING.load(SeqCst) && is_main_thread() {
@@ -72,6 +116,7 @@ pub(crate) fn deliver_deferred_sigint() {
 
 fn send_deferred_sigint() {
     if HAS_DEFERRED_SIGINT.swap(false, SeqCst) {
+        RESULT_DEFERRAL_ID.store(0, SeqCst);
         // SAFETY: Neither call has a precondition. The main thread's id is that of the process.
         unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::getpid(), libc::SIGINT) };
     }
@@ -123,7 +168,9 @@ fn count_sigint() -> bool {
     if DOES_SIGINT_CANCEL.load(SeqCst) {
         SIGINT_MILLISECONDS.store(read_clock().as_millis() as u64, SeqCst);
         SIGINT_COUNT.fetch_add(1, SeqCst);
-        if IS_DEFERRING.load(SeqCst) {
+        // A forked child has no thread that would deliver the signal.
+        let has_result = RESULT_DEFERRAL_ID.load(SeqCst) >> 32 == u64::from(std::process::id());
+        if IS_DEFERRING.load(SeqCst) || has_result {
             HAS_DEFERRED_SIGINT.store(true, SeqCst);
             return false;
         }

@@ -1,5 +1,6 @@
 """No row or sequence value is returned as saved before it is."""
 
+import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +14,7 @@ SCHEMA = "CREATE SEQUENCE ids; CREATE TABLE items (id BIGINT PRIMARY KEY, weight
 INSERT = "INSERT INTO items (id) SELECT nextval('ids') FROM range(5000) RETURNING id"
 QUERY = f"WITH added AS ({INSERT}) FROM added ORDER BY id DESC"
 STATE = "SELECT count(*), sum(weight), (SELECT last_value FROM duckdb_sequences()) FROM items"
+STREAMED_INSERT = "WITH added AS (INSERT INTO items FROM range(200_000) RETURNING id)"
 ENDLESS_QUERY = f"WITH added AS ({INSERT}) SELECT max(hash(range)) FROM range(1e15::BIGINT)"
 
 
@@ -120,3 +122,38 @@ def test_sigint_rolls_the_statement_back(start_python, tmp_path):
     assert process.read_line() == "started"
     process.send_signal(signal.SIGINT)
     assert process.read_line() == "True []"
+
+
+def test_error_after_the_commit_says_that_the_statement_was_saved(attach, tmp_path):
+    spill_directory = tmp_path / "spills"
+    config = {"threads": 1, "temp_directory": str(spill_directory), "memory_limit": "64MB"}
+    writer = attach("writer", writer=True, config=config).execute("CREATE TABLE items (id INT)")
+    statement = f"{STREAMED_INSERT} SELECT repeat('x', 500) || id FROM added"
+    cursor = writer.cursor().execute("USE db").execute(statement)
+    # The result has spilled.
+    for path in spill_directory.iterdir():
+        os.truncate(path, 0)
+    with pytest.raises(duckdb.Error, match="the statement was saved"):
+        cursor.fetchall()
+    with pytest.raises(duckdb.Error) as error:
+        cursor.execute("SELECT error('other')").fetchall()
+    assert "saved" not in str(error.value)
+    assert fetch_row(attach("successor", writer=True), "SELECT count(*) FROM items") == (200_000,)
+
+
+def test_sigint_is_delayed_while_a_saved_statement_returns_its_rows(start_python, tmp_path):
+    process = start_python(f"""
+        import signal, time
+        from extension.attachments import *
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client = attach_volume(url, {str(tmp_path / "client")!r}, writer=True)
+        client.execute("CREATE TABLE items (id INT); SET max_streaming_buffer_size = '100KB'")
+        client.execute("{STREAMED_INSERT} FROM added")
+        started_at = time.monotonic()
+        try:
+            signal.raise_signal(signal.SIGINT)
+            time.sleep(60)
+        except KeyboardInterrupt:
+            print(time.monotonic() - started_at)
+    """)
+    assert float(process.read_line()) >= 0.25

@@ -3,10 +3,14 @@
 #include "common/cancellation.hpp"
 #include "duckdb/common/types/column/column_data_collection.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/query_profiler.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
+#include "pailfs-extension/src/commits/bridge.rs.h"
 #include "private_members.hpp"
+
+#include <optional>
 
 namespace pailfs {
 namespace {
@@ -86,6 +90,20 @@ private:
 	unique_ptr<Executor> outer_executor;
 };
 
+// Keeps the client from taking a statement that has committed for one that has failed.
+struct SavedStatement : ClientContextState {
+	void QueryEnd(ClientContext &, optional_ptr<ErrorData> error) override {
+		sigint_deferral.reset();
+		if (std::exchange(is_saved, false) && error && error->HasError()) {
+			auto message = "pailfs: the statement was saved, and must not be repeated, but its result is incomplete: ";
+			*error = ErrorData(error->Type(), message + error->RawMessage());
+		}
+	}
+
+	bool is_saved = false;
+	std::optional<rust::Box<ResultDeferral>> sigint_deferral;
+};
+
 // DuckDB expects a transaction for as long as a query is active.
 void CommitAndRestart(ClientContext &context) {
 	vector<shared_ptr<AttachedDatabase>> databases;
@@ -97,9 +115,12 @@ void CommitAndRestart(ClientContext &context) {
 	auto query_number = context.transaction.GetActiveQuery();
 	context.transaction.ResetActiveQuery();
 	context.query_deadline.SetInvalid();
+	auto statement = context.registered_state->GetOrCreate<SavedStatement>("pailfs_saved_statement");
+	statement->sigint_deferral = defer_sigints_for_result();
 	std::exception_ptr failure;
 	try {
 		context.transaction.Commit();
+		statement->is_saved = true;
 	} catch (std::exception &) {
 		failure = std::current_exception();
 	}

@@ -8,6 +8,7 @@ use super::{
     CheckpointWait, CommitGate, GroupMember, Permit, SyncDeferral, choose_route,
     is_wait_interrupted, start_commit_gate,
 };
+use crate::interrupts::{ResultDeferral, defer_sigints_for_result};
 
 #[cxx::bridge(namespace = "pailfs")]
 pub(crate) mod ffi {
@@ -86,6 +87,9 @@ pub(crate) mod ffi {
     }
 
     extern "Rust" {
+        type ResultDeferral;
+        fn defer_sigints_for_result() -> Box<ResultDeferral>;
+
         fn choose_route(changes: &ChangeSummary, wal: &WalState) -> Route;
         fn count_thresholds(wal_bytes: u64, threshold_bytes: u64) -> u32;
         fn is_wait_interrupted(blocked_milliseconds: u64) -> bool;

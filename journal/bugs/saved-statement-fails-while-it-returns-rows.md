@@ -1,0 +1,16 @@
+# A saved statement fails while it returns its rows
+
+**Found by** an independent tester (a model), in two forms.
+
+**Symptom.** An autocommit `INSERT ... RETURNING` was saved, and `execute` then raised "Query interrupted" after Ctrl-C (5 of 17), or a plain `OutOfMemoryException`. A retry duplicated its rows.
+
+**Cause.** Such a statement commits before its first row. SIGINT was deferred only during the commit, and Python looks for signals while it waits for the rows. Nothing marked a later error as that of a saved statement.
+
+**Fix.** Until that query ends, a SIGINT reaches Python 250 ms late, as one during a commit does. Any later error of the query starts with "the statement was saved".
+A lack of memory can fail any operator of the result, so that error cannot be removed.
+
+**Limit.** Ctrl-C still interrupts an `execute` whose result needs more than those 250 ms.
+
+**Cost.** Such a statement starts a thread, if Python's main thread runs it.
+
+**Test.** The last two tests of `tests/extension/test_early_commits.py`. The tester's program had no such error in 410 interrupts.
