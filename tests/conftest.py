@@ -1,6 +1,7 @@
 """Settings for every test: an isolated environment, required programs, and no skips in CI."""
 
 import os
+import random
 import sys
 import zlib
 from contextlib import suppress
@@ -96,6 +97,11 @@ def delete_temporary_data(tmp_path):
 @pytest.fixture(autouse=True)
 def repeated_pass():
     """The parameter that `--all-passes` adds."""
+
+
+@pytest.fixture(autouse=True)
+def seed_random_module():
+    random.seed(os.environ.get("PAILFS_TEST_SEED", "1"))
 
 
 @pytest.fixture(autouse=True)

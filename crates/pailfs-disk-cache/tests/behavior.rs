@@ -9,6 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use common::*;
 use pailfs_disk_cache::DiskCache;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use rustix::fs::{Advice, fadvise};
 use tempfile::tempdir;
 
@@ -135,20 +137,20 @@ async fn values_outside_the_page_cache_are_readable() {
 async fn concurrent_eviction_never_returns_incorrect_bytes() {
     let directory = tempdir().unwrap();
     let cache = Arc::new(open_cache(directory.path(), 4 * MIB).await.unwrap());
-    let run_client = |cache: Arc<DiskCache>| async move {
-        let mut hit_count = 0;
+    let run_client = |cache: Arc<DiskCache>, seed| async move {
+        let (mut generator, mut hit_count) = (StdRng::seed_from_u64(seed), 0);
         for _ in 0..2000 {
-            let index = rand::random_range(0..64);
+            let index = generator.random_range(0..64);
             let length = if index % 4 == 0 { 20_000 } else { BLOCK_BYTES };
             hit_count += count_hits(&cache, index..index + 1, length).await;
             insert_values(&cache, index..index + 1, length).await;
-            if rand::random_bool(0.1) {
-                cache.remove(make_key(rand::random_range(0..64)));
+            if generator.random_bool(0.1) {
+                cache.remove(make_key(generator.random_range(0..64)));
             }
         }
         hit_count
     };
-    let clients = (0..16).map(|_| tokio::spawn(run_client(cache.clone())));
+    let clients = (0..16).map(|seed| tokio::spawn(run_client(cache.clone(), seed)));
     let hit_counts = futures::future::try_join_all(clients).await.unwrap();
     assert!(hit_counts.iter().sum::<u64>() > 1000, "{hit_counts:?}");
 }

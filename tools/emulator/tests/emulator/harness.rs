@@ -3,10 +3,13 @@
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutResult, RetryConfig, UpdateVersion};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -132,8 +135,11 @@ pub fn build_if_match(version: &PutResult) -> PutMode {
     PutMode::Update(UpdateVersion { e_tag: version.e_tag.clone(), version: None })
 }
 
+/// Returns different bytes in each call, and the same sequence in each run.
 pub fn generate_bytes(length: usize) -> Bytes {
-    rand::random_iter().take(length).collect()
+    static NEXT_SEED: AtomicU64 = AtomicU64::new(0);
+    let seed = NEXT_SEED.fetch_add(1, Ordering::Relaxed);
+    SmallRng::seed_from_u64(seed).random_iter().take(length).collect()
 }
 
 #[track_caller]
