@@ -1,6 +1,7 @@
 """Fixtures that run a store, mounts and client processes, and clean them up."""
 
 import os
+import shutil
 import signal
 from contextlib import ExitStack, suppress
 
@@ -10,8 +11,22 @@ import pailfs
 from e2e.replication import Regions
 from e2e.support import PythonProcess, find_mount_processes, wait_until
 from testkit.follower import format_profile
+from testkit.link import enter_network_namespace
 from testkit.mount import Mount
 from testkit.store import Store
+
+
+@pytest.fixture
+def network_namespace():
+    """Hides the sockets of other tests. It must precede `store`, as `usefixtures` ensures."""
+    if not (shutil.which("ip") and shutil.which("tc")):
+        pytest.skip("ip and tc (iproute2) are not installed")
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(enter_network_namespace())
+        except PermissionError:
+            pytest.skip("creating a network namespace needs root")
+        yield
 
 
 @pytest.fixture

@@ -3,6 +3,8 @@
 import json
 import os
 import signal
+import subprocess
+import sys
 import uuid
 from contextlib import suppress
 from pathlib import Path
@@ -10,22 +12,39 @@ from pathlib import Path
 import pytest
 
 from e2e.support import find_mount_processes, wait_until
-from testkit.mount import run_pailfs
+from testkit.link import check_namespace
+from testkit.mount import get_pailfs_binary, run_pailfs
 from zinfandel.process import is_running, list_daemon_sockets
 
 
 @pytest.fixture(name="url")
 def create_unique_url(store):
-    """Replaces the fixture `url`, since `pailfs status` also shows the daemons of other tests."""
+    """Replaces the fixture `url` with one that no other test has."""
     return store.get_url(f"volume-{uuid.uuid4().hex}")
+
+
+def get_test_directory():
+    """`isolate_environment` puts the default cache directory into the test's `tmp_path`."""
+    return Path(os.environ["XDG_CACHE_HOME"]).parent
+
+
+def run_status_listing(*options, timeout=120):
+    """Returns the output of `pailfs status` without a target, which sees only this test.
+
+    The command asks every mount and daemon that it sees, so the test needs `network_namespace`.
+    """
+    check_namespace("run_status_listing")
+    command = [sys.executable, "-m", "testkit.private_mounts", get_test_directory()]
+    command += [get_pailfs_binary(), "status", *options]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
 
 
 def list_daemons(url, role):
     """Returns the status of each daemon of `url` with `role`, by its socket."""
-    # `isolate_environment` puts the default cache directory into the test's `tmp_path`.
-    test_directory = Path(os.environ["XDG_CACHE_HOME"]).parent
     sockets = set()
-    for pid in find_mount_processes(test_directory):
+    for pid in find_mount_processes(get_test_directory()):
         with suppress(OSError):
             sockets.update(list_daemon_sockets(pid))
     # The command fails for a daemon that has exited since the listing.

@@ -9,16 +9,14 @@ from urllib.request import ProxyHandler, build_opener
 import pytest
 
 from e2e.commands import get_status, run_expecting_error, run_successfully
-from e2e.daemons import create_unique_url, find_daemon, list_daemons  # noqa: F401
+from e2e.daemons import find_daemon, list_daemons, run_status_listing
 from e2e.support import wait_until
-from testkit.mount import pause_process, run_pailfs
+from testkit.mount import pause_process
 from testkit.ports import reserve_port
 
 
-def list_all_daemons(url):
-    """Uses the listing of `pailfs status`, which also asks the daemons of other tests."""
-    statuses = json.loads(run_successfully("status", "--json"))
-    return {name: status for name, status in statuses.items() if status.get("url") == url}
+def list_all_statuses(**arguments):
+    return json.loads(run_status_listing("--json", **arguments))
 
 
 def read_endpoint(port, path):
@@ -32,16 +30,17 @@ def read_metric(port, name):
     return float(line.rpartition(" ")[2])
 
 
+@pytest.mark.usefixtures("network_namespace")
 def test_status_lists_each_daemon_by_its_socket(url, writer, open_reader):
-    # An idle reader closes its files, and other tests' paused daemons delay the listing.
+    # An idle reader closes its files.
     readers = [open_reader(idle_timeout=600) for _ in range(2)]
-    daemons = list_all_daemons(url)
+    daemons = list_all_statuses()
     assert sorted(status["role"] for status in daemons.values()) == ["reader", "writer"]
-    listing = run_successfully("status")
+    listing = run_status_listing()
     for name, status in daemons.items():
         assert name.startswith("@")
         assert name in listing
-        assert (status["state"], status["version"]) == ("ok", writer.version)
+        assert (status["url"], status["state"], status["version"]) == (url, "ok", writer.version)
         assert status["open_files"] > 0
         assert json.loads(run_successfully("status", name, "--json"))["pid"] == status["pid"]
         assert url in run_successfully("status", name)
@@ -49,7 +48,7 @@ def test_status_lists_each_daemon_by_its_socket(url, writer, open_reader):
     name, _ = find_daemon(url, "reader")
     for reader in readers:
         reader.close()
-    wait_until(lambda: name not in list_all_daemons(url))
+    wait_until(lambda: name not in list_all_statuses())
     assert "cannot connect" in run_expecting_error("status", name)
 
 
@@ -62,6 +61,7 @@ def test_status_of_a_paused_daemon_times_out(url, writer):
         os.kill(status["pid"], signal.SIGCONT)
 
 
+@pytest.mark.usefixtures("network_namespace")
 def test_listing_waits_for_paused_mounts_and_daemons_concurrently(
     url, writer, start_mount, open_reader, cleanup, tmp_path
 ):
@@ -76,8 +76,10 @@ def test_listing_waits_for_paused_mounts_and_daemons_concurrently(
     for pid in pids + [mount.process.pid for mount in mounts]:
         cleanup.callback(os.kill, pid, signal.SIGCONT)
         pause_process(pid)
-    statuses = json.loads(run_pailfs("status", "--json", timeout=50).stdout)
-    for name in [*paused_daemons, *(str(mount.mountpoint) for mount in mounts)]:
+    statuses = list_all_statuses(timeout=50)
+    paused_names = [*paused_daemons, *(str(mount.mountpoint) for mount in mounts)]
+    assert set(statuses) == {writer_socket, *paused_names}
+    for name in paused_names:
         assert "did not answer" in statuses[name]["error"]
     assert statuses[writer_socket]["state"] == "ok"
 

@@ -203,6 +203,7 @@ def test_refused_mount_names_the_cause(store, namespace, root_script, options, e
     assert store.list_objects() == {}
 
 
+@pytest.mark.usefixtures("network_namespace")
 def test_python_package_recovers_and_leaves_no_daemon(namespace, open_reader):
     source = """if True:
         import json, os, signal, pailfs

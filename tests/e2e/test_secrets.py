@@ -6,7 +6,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import run_successfully
+from e2e.daemons import run_status_listing
 from extension.attachments import get_status
 from testkit.store_processes import ACCESS_KEY, SECRET_KEY
 
@@ -53,6 +53,7 @@ def connection(cleanup, secret_directory):
     return connection.execute(f"LOAD '{pailfs.get_extension_path()}'")
 
 
+@pytest.mark.usefixtures("network_namespace")
 @pytest.mark.parametrize("is_manager_used", [False, True])
 def test_secret_selects_the_store_and_keys(
     url, connection, store_secret, tmp_path, monkeypatch, is_manager_used
@@ -65,12 +66,13 @@ def test_secret_selects_the_store_and_keys(
         connection.execute("FROM duckdb_secrets()").fetchall()
     connection.execute(f"ATTACH 'pailfs:{url}?writer' AS w; CREATE TABLE w.t AS SELECT 5; DETACH w")
     assert connection.execute(f"ATTACH 'pailfs:{url}' AS db; FROM db.t").fetchall() == [(5,)]
-    status = get_status(connection)
+    status, listing = get_status(connection), run_status_listing("--json")
+    assert url in listing
     for text in (
         str(status),
         Path(f"/proc/{status['daemon']['pid']}/cmdline").read_text(),
         (tmp_path / "default-cache/pailfs/logs/daemon.log").read_text(),
-        run_successfully("status", "--json"),
+        listing,
     ):
         assert SECRET_KEY not in text
 

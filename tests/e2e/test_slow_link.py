@@ -1,16 +1,14 @@
 """Transfers that saturate a link of 5 Mbit/s neither fail nor restart, and polls get through."""
 
 import os
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 
 import pytest
 
 from e2e.commands import CHUNK_BYTES, export_files, generate_database_bytes, import_generated_file
 from e2e.support import FRESHNESS_BOUND_SECONDS, write_file
-from testkit.link import count_link_bytes, enter_network_namespace, set_link_rate
+from testkit.link import count_link_bytes, set_link_rate
 
 LINK_MEGABITS_PER_SECOND = 5
 # 24 MiB: three log objects, which take 40 s together.
@@ -20,17 +18,9 @@ MAX_TRAFFIC_RATIO = 1.25
 
 
 @pytest.fixture
-def network_namespace(monkeypatch):
+def network_namespace(network_namespace, monkeypatch):
     # With MinIO behind the emulator, each byte would cross the limited loopback device twice.
     monkeypatch.setenv("PAILFS_TEST_STORE", "emulator")
-    if not (shutil.which("ip") and shutil.which("tc")):
-        pytest.skip("ip and tc (iproute2) are not installed")
-    with ExitStack() as stack:
-        try:
-            stack.enter_context(enter_network_namespace())
-        except PermissionError:
-            pytest.skip("creating a network namespace needs root")
-        yield
 
 
 @pytest.fixture

@@ -19,7 +19,8 @@ def _check_result(result: int, name: str) -> None:
         raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
 
 
-def _check_namespace(function_name: str) -> None:
+def check_namespace(function_name: str) -> None:
+    """Raises RuntimeError outside `enter_network_namespace`."""
     if _NAMESPACE_PATH.readlink() == _INITIAL_NAMESPACE:
         raise RuntimeError(f"{function_name} must be called inside enter_network_namespace")
 
@@ -38,7 +39,7 @@ def enter_network_namespace() -> Iterator[None]:
 
 def set_link_rate(megabits_per_second: int, queue_ms: int = 400) -> None:
     """Limits the current namespace's loopback device. Both directions share the rate."""
-    _check_namespace("set_link_rate")
+    check_namespace("set_link_rate")
     burst_bytes = max(megabits_per_second * 1000, _MIN_BURST_BYTES)
     command = ["tc", "qdisc", "replace", "dev", "lo", "root", "tbf", "burst", str(burst_bytes)]
     command += ["rate", f"{megabits_per_second}mbit", "latency", f"{queue_ms}ms"]
@@ -47,7 +48,7 @@ def set_link_rate(megabits_per_second: int, queue_ms: int = 400) -> None:
 
 def drop_packets_from_port(port: int) -> None:
     """Silently drops the packets from the TCP `port` of the current namespace. Call it once."""
-    _check_namespace("drop_packets_from_port")
+    check_namespace("drop_packets_from_port")
     # The rule for local addresses has the first position, and must follow the new one.
     for rule in ("add pref 10 lookup local", "del pref 0", f"add pref 5 sport {port} blackhole"):
         subprocess.run(["ip", "rule", *rule.split()], check=True)
