@@ -45,7 +45,7 @@ async fn run_server(options: Options) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
 
     let emulator = Arc::new(Emulator {
-        network: Network::new(options.network, options.seed)?,
+        network: Network::new(options.network, options.seed, options.slow_tail)?,
         backend: Backend::open(&options)?,
         rules: Rules::new(options.seed),
         counters: Default::default(),

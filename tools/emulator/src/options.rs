@@ -93,6 +93,11 @@ pub struct Options {
     #[arg(long, env = "PAILFS_EMULATOR_SEED", default_value_t = 0)]
     pub seed: u64,
 
+    /// The probability that a request takes 0.3 to 1.2 s longer, before or after it is applied.
+    #[arg(long, value_name = "PROBABILITY", default_value_t = 0.0)]
+    #[arg(env = "PAILFS_EMULATOR_SLOW_TAIL")]
+    pub slow_tail: f64,
+
     /// Exit when standard input closes. With a pipe, the server does not outlive its parent.
     #[arg(long)]
     pub exit_on_stdin_eof: bool,

@@ -12,6 +12,7 @@ pub mod rules;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, stream};
@@ -70,7 +71,7 @@ impl Exchange {
     async fn serve_request(mut self, request: Request<Body>) {
         let running = self.emulator.counters.start_request(&self.summary);
         let rule = self.emulator.rules.select_rule(&self.summary);
-        self.delay_one_way().await;
+        sleep_if_nonzero(self.link.request_delay).await;
         let outcome = match (&rule, self.link.refusal.take()) {
             (Some(rule), _) => self.execute_rule(rule, request).await,
             (None, Some(code)) => {
@@ -78,7 +79,7 @@ impl Exchange {
             }
             (None, None) => self.stream_request(request).await,
         };
-        self.delay_one_way().await;
+        sleep_if_nonzero(self.link.response_delay).await;
 
         let status = outcome.as_ref().map_or(0, |response| response.status().as_u16());
         let counters = &self.emulator.counters;
@@ -89,12 +90,6 @@ impl Exchange {
         if let Some(sender) = self.sender {
             let meter = |response| meter_response(response, self.link.bandwidth, totals, running);
             let _ = sender.send(outcome.map(meter));
-        }
-    }
-
-    async fn delay_one_way(&mut self) {
-        if !self.link.one_way_delay.is_zero() {
-            tokio::time::sleep(self.link.one_way_delay).await;
         }
     }
 
@@ -194,6 +189,12 @@ impl Exchange {
             }
             Action::TruncateBody => Ok(truncate_response(apply_then_trigger(request).await?)),
         }
+    }
+}
+
+async fn sleep_if_nonzero(delay: Duration) {
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
     }
 }
 

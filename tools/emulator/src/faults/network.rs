@@ -1,6 +1,7 @@
 //! Latency, bandwidth and request rate limits, for all clients or for one.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -17,6 +18,7 @@ use crate::request::RequestSummary;
 
 /// The error code of a 429 for the write rate of one key.
 pub const KEY_REFUSAL_CODE: &str = "TooManyRequests";
+const SLOW_TAIL_DELAY: Range<Duration> = Duration::from_millis(300)..Duration::from_millis(1200);
 
 /// How the store behaves without a fault rule.
 #[derive(clap::ValueEnum, Clone, Copy, Deserialize, PartialEq)]
@@ -87,8 +89,10 @@ struct ClientSettings {
 /// The network parameters drawn for one request.
 #[derive(Default)]
 pub struct Link {
-    /// Half of the latency. It elapses once before the request is applied and once after.
-    pub one_way_delay: Duration,
+    /// The part of the latency that elapses before the request is applied.
+    pub request_delay: Duration,
+    /// The part that elapses afterwards.
+    pub response_delay: Duration,
     /// Bytes a second, or 0 for unlimited.
     pub bandwidth: u64,
     /// The error that the request gets, unless a rule selects it.
@@ -103,16 +107,24 @@ pub struct Network {
     /// Latency generators by client name.
     generators: Mutex<HashMap<String, SmallRng>>,
     seed: u64,
+    slow_tail_probability: f64,
 }
 
 impl Network {
     /// Creates a network in which `settings` apply to all clients.
-    pub fn new(settings: NetworkSettings, seed: u64) -> anyhow::Result<Self> {
+    pub fn new(
+        settings: NetworkSettings,
+        seed: u64,
+        slow_tail_probability: f64,
+    ) -> anyhow::Result<Self> {
+        let is_valid = (0.0..=1.0).contains(&slow_tail_probability);
+        ensure!(is_valid, "--slow-tail must be between 0 and 1, got {slow_tail_probability}");
         let network = Self {
             clients: Mutex::default(),
             running_writes: RunningWrites::default(),
             generators: Mutex::default(),
             seed,
+            slow_tail_probability,
         };
         network.update_settings(None, settings)?;
         Ok(network)
@@ -188,6 +200,13 @@ impl Network {
             (Duration::from_millis(generator.random_range(minimum..=maximum).into()), None)
         };
         let refusal = throttling.or(refusal);
-        Link { one_way_delay: latency / 2, bandwidth: bandwidth.unwrap_or(0), refusal }
+        let mut delays = [latency / 2; 2];
+        // Without a tail, no draw changes the sequence of latencies.
+        if self.slow_tail_probability > 0.0 && generator.random_bool(self.slow_tail_probability) {
+            let index = generator.random_range(0..delays.len());
+            delays[index] += generator.random_range(SLOW_TAIL_DELAY);
+        }
+        let [request_delay, response_delay] = delays;
+        Link { request_delay, response_delay, bandwidth: bandwidth.unwrap_or(0), refusal }
     }
 }

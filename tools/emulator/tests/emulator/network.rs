@@ -22,6 +22,13 @@ async fn default_latency_is_at_least_50_ms() {
 }
 
 #[tokio::test]
+async fn slow_tail_adds_at_least_300_ms() {
+    let server = Server::start_with_arguments(&["--latency-ms=0", "--slow-tail=1"]);
+    let client = server.create_client("a");
+    assert!(measure_duration(get_object(&client, "key")).await >= Duration::from_millis(300));
+}
+
+#[tokio::test]
 async fn client_bandwidth_limits_both_directions() {
     let server = Server::start();
     let settings = json!({"bandwidth": 1_000_000});
