@@ -101,6 +101,11 @@ def test_changes_of_other_rows_do_not_conflict(writer):
         f"INSERT INTO archive SELECT amount FROM items; {ERASE_AMOUNTS}",
         f"""INSERT INTO archive SELECT b.range FROM range(2) a LEFT JOIN range(2) b
         ON EXISTS (FROM items WHERE id = a.range AND amount = b.range); {ERASE_AMOUNTS}""",
+        f"UPDATE items SET id = amount WHERE id > 1; {ERASE_AMOUNTS}",
+        "UPDATE items SET tags = [amount] WHERE id > 1; ALTER TABLE items ALTER amount TYPE BOOL",
+        """MERGE INTO items USING (SELECT 1) ON id > 1 WHEN MATCHED THEN UPDATE SET id = amount;
+        ALTER TABLE items ALTER amount TYPE BOOL""",
+        f"INSERT INTO items SELECT amount, 0, [] FROM items; {ERASE_AMOUNTS}",
     ],
     ids=[
         "replace",
@@ -113,6 +118,10 @@ def test_changes_of_other_rows_do_not_conflict(writer):
         "file",
         "archive",
         "join_condition",
+        "other_column",
+        "list_column",
+        "merge",
+        "new_rows",
     ],
 )
 def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, migration, change):
@@ -123,6 +132,17 @@ def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, m
     with pytest.raises(duckdb.TransactionException, match='changed rows of table "items"'):
         run_statement(cursor, f"{migration}; COMMIT")
     assert run_statement(attach("reader"), "FROM items") == expected_rows
+
+
+def test_conversion_that_copies_no_value_includes_a_concurrent_row(writer):
+    cursor = begin_transaction(writer)
+    run_statement(writer, "INSERT INTO items VALUES (-1, 7, [])")
+    migration = """
+        UPDATE items SET amount = 1 WHERE id = 1; ALTER TABLE items ALTER amount TYPE VARCHAR;
+        UPDATE items SET id = -2 WHERE amount = '1'; COMMIT
+    """
+    run_statement(cursor, migration)
+    assert run_statement(writer, "SELECT amount FROM items WHERE id < 0") == [("1",), ("7",)]
 
 
 def test_copy_through_a_variable_counts_as_a_copy(writer):

@@ -34,6 +34,37 @@ bool HasAddedTableOrColumn(DuckTransaction &transaction) {
 	});
 }
 
+uint64_t GetTableId(DataTable &table) {
+	return CastPointerToValue(table.GetDataTableInfo().get());
+}
+
+// Returns whether `transaction` has stored values in `table` that its conversion to `new_table` does not replace: in
+// new rows, or earlier in another column or field.
+bool HasWrittenBesideConversion(DuckTransaction &transaction, DuckTableEntry &table, DuckTableEntry &new_table) {
+	auto &storage = table.GetStorage();
+	auto local_tables = GetLocalTables(transaction.GetLocalStorage()).GetEntries();
+	bool has_written = std::any_of(local_tables.begin(), local_tables.end(), [&](auto &local_table) {
+		return GetTableId(local_table->table_ref) == GetTableId(storage) &&
+		       local_table->GetCollection().GetTotalRows() > 0;
+	});
+	auto old_types = storage.GetTypes();
+	auto new_types = new_table.GetStorage().GetTypes();
+	bool is_converted = false;
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		is_converted |= type == UndoFlags::CATALOG_ENTRY && Load<CatalogEntry *>(payload) == &table;
+		if (type != UndoFlags::UPDATE_TUPLE || is_converted) {
+			return;
+		}
+		auto &update = *reinterpret_cast<UpdateInfo *>(payload);
+		if (GetTableId(update.table->GetStorage()) == GetTableId(storage)) {
+			auto index = update.column_index;
+			has_written |=
+			    index >= old_types.size() || old_types[index] == new_types[index] || old_types[index].IsNested();
+		}
+	});
+	return has_written;
+}
+
 // Returns whether the change of `table` drops or renames it, or drops a column or a field. A change of a column's type
 // also converts the rows that `transaction` cannot see, so it counts only if the old values can have a new copy.
 bool IsReplaced(DuckTransaction &transaction, DuckTableEntry &table) {
@@ -45,11 +76,8 @@ bool IsReplaced(DuckTransaction &transaction, DuckTableEntry &table) {
 		return CountColumnsAndFields(new_table) < CountColumnsAndFields(table);
 	}
 	return new_table.GetStorage().GetRowGroupCollection() != table.GetStorage().GetRowGroupCollection() &&
-	       (HasAddedTableOrColumn(transaction) || HasCopiedTable(*transaction.context.lock(), table.GetStorage()));
-}
-
-uint64_t GetTableId(DataTable &table) {
-	return CastPointerToValue(table.GetDataTableInfo().get());
+	       (HasAddedTableOrColumn(transaction) || HasCopiedTable(*transaction.context.lock(), table.GetStorage()) ||
+	        HasWrittenBesideConversion(transaction, table, new_table));
 }
 
 // VisibilityBound offers only comparisons.
