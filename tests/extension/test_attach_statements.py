@@ -75,6 +75,8 @@ def test_refused_attach_fences_no_one(url, writer, connection):
         ("&database=first' (DATABASE 'second')", "database is given as"),
         ("&main_database=true'", "already exists"),
         ("&main_database=true&database=other.duckdb'", "already exists"),
+        (f"&database={'x' * 241}' AS long_name", "at most 240 bytes"),
+        ("&database=a%00b' AS with_nul", "NUL"),
         ("&database=new' (BLOCK_SIZE 1000)", "block size"),
         ("&database=new' (ROW_GROUP_SIZE 1000)", "multiple of 2048"),
         ("&database=new' (ROW_GROUP_SIZE 245760, STORAGE_VERSION 'v1.0.0')", "or later"),
@@ -85,6 +87,23 @@ def test_refused_attach_fences_no_one(url, writer, connection):
             connection.execute(f"ATTACH 'pailfs:{url}?writer=true{suffix}")
         assert fetch_row(connection, "SELECT current_database()") == ("memory",)
         writer.execute("UPDATE items SET id = id + 1")
+
+
+def test_invalid_wal_limit_in_the_configuration_fences_no_one(url, writer, install_config):  # noqa: F811
+    config = install_config | {"pailfs_max_wal_size": 1 << 30}
+    with pytest.raises(duckdb.Error, match="pailfs_max_wal_size must be a size"):
+        duckdb.connect(f"pailfs:{url}?writer=true", config=config)
+    writer.execute("INSERT INTO items VALUES (1)")
+
+
+def test_alias_that_an_index_would_misread_fences_no_one(url, writer, connection):
+    writer.execute("""
+        CREATE MACRO get_key(a, b := 'x') AS a || b; CREATE TABLE parcels (code VARCHAR);
+        CREATE UNIQUE INDEX by_key ON parcels (code.get_key(code))
+    """)
+    with pytest.raises(duckdb.Error, match="under another alias"):
+        connection.execute(f"ATTACH 'pailfs:{url}?writer=true' AS code")
+    writer.execute("INSERT INTO parcels VALUES ('a')")
 
 
 def test_name_that_the_transaction_still_uses_fences_no_one(url, writer, connection):

@@ -18,6 +18,8 @@ pub const WAL_SUFFIXES: [&str; 3] = [WAL_SUFFIX, CHECKPOINT_WAL_SUFFIX, RECOVERY
 pub const SPILL_SUFFIX: &str = ".tmp";
 /// The database that a writer creates in an empty volume.
 const DEFAULT_DATABASE: &str = "pailfs.duckdb";
+/// A volume's file names have up to 255 bytes, which must suffice for the longest WAL suffix.
+const MAX_DATABASE_NAME_BYTES: usize = 255 - CHECKPOINT_WAL_SUFFIX.len();
 
 /// Whether `name` is one of DuckDB's write-ahead logs.
 pub fn is_wal_name(name: &str) -> bool {
@@ -106,6 +108,13 @@ fn choose_writable_name(
         };
     };
     reject_similar_name(url, name, &existing_names)?;
+    if name.len() > MAX_DATABASE_NAME_BYTES || name.contains('\0') {
+        let message = format!(
+            "database must have at most {MAX_DATABASE_NAME_BYTES} bytes and no NUL, and has {} bytes",
+            name.len()
+        );
+        return Err(Error::new(ErrorKind::InvalidArgument, message));
+    }
     if let Some(other) = strip_wal_suffix(name) {
         let message = format!("database must not be '{name}', the name of a WAL of '{other}'");
         return Err(Error::new(ErrorKind::InvalidArgument, message));

@@ -26,6 +26,7 @@
 #include "patches/ignored_conflicts.hpp"
 #include "patches/segment_flushes.hpp"
 #include "patches/string_bounds.hpp"
+#include "replay/index_session.hpp"
 #include "replay/retained_columns.hpp"
 #include "reuse/calling_thread.hpp"
 #include "reuse/levers.hpp"
@@ -106,7 +107,10 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	CheckStorageOptions(*context.db, options.options);
 	ReplicaPool trial_pool(*context.db, database.GetName(), options.options, true);
 	auto instance_id = CastPointerToValue(context.db.get());
-	auto writer = CallRust([&] { return connect_writer(parsed, instance_id, trial_pool, request.name); });
+	auto writer = CallRust([&] {
+		WriterTrialScope scope;
+		return connect_writer(parsed, instance_id, trial_pool, request.name);
+	});
 	request.name.ApplyFileName(writer->get_database());
 	if (trial_pool.has_unreliable_wal || trial_pool.has_unrecorded_index) {
 		trial_pool.TryCheckpoint(writer->get_directory(CreateCheckpointVerifier(database, options)));

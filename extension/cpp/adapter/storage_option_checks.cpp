@@ -2,10 +2,12 @@
 
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/storage_options.hpp"
+#include "tuning/wal_limit.hpp"
 
 namespace pailfs {
 
 void CheckStorageOptions(DatabaseInstance &instance, unordered_map<string, Value> options) {
+	CheckWalLimitSetting(instance);
 	StorageOptions storage;
 	storage.Initialize(options);
 	if (storage.encryption) {

@@ -5,7 +5,8 @@
 
 namespace pailfs {
 
-// Throws if a writer could not create a database with `options`. For an existing one, the trial open checks the rest.
+// Throws if a writer could not create a database with `options`, or commit with the settings of `instance`. For an
+// existing database, the trial open checks the rest.
 void CheckStorageOptions(DatabaseInstance &instance, unordered_map<string, Value> options);
 
 } // namespace pailfs

@@ -21,6 +21,8 @@
 namespace pailfs {
 namespace {
 
+thread_local bool is_inside_writer_trial = false;
+
 shared_ptr<ClientContext> CreateContext(DatabaseInstance &instance) {
 	// The instance owns the database, so an owning pointer would keep both alive.
 	auto context =
@@ -116,7 +118,8 @@ void CheckOtherDatabasesAreUnused(ClientContext &context, DataTableInfo &table, 
 			macros.push_back(entry.Cast<ScalarMacroCatalogEntry>());
 		}
 	});
-	auto error_type = table.GetDB().IsReadOnly() ? ExceptionType::BINDER : ExceptionType::INVALID_INPUT;
+	auto error_type =
+	    table.GetDB().IsReadOnly() && !is_inside_writer_trial ? ExceptionType::BINDER : ExceptionType::INVALID_INPUT;
 	if (auto call = FindAmbiguousCall(index, GetTableEntry(context, table), macros); !call.empty()) {
 		throw Exception(error_type,
 		                StringUtil::Format("pailfs: %s in index %s would mean a macro of database %s, and not a method "
@@ -328,6 +331,14 @@ void RebindExpressions(ClientContext &context, LogicalCreateIndex &index) {
 }
 
 } // namespace
+
+WriterTrialScope::WriterTrialScope() {
+	is_inside_writer_trial = true;
+}
+
+WriterTrialScope::~WriterTrialScope() {
+	is_inside_writer_trial = false;
+}
 
 bool HasDependency(const LogicalDependencyList &list, CatalogEntry &entry) {
 	auto expected = LogicalDependency(entry).entry;

@@ -31,6 +31,14 @@ vector<unique_ptr<Expression>> BindIndexKeys(ClientContext &context,
                                              TableCatalogEntry &table, vector<ColumnIndex> &bound_columns,
                                              catalog_entry_callback_t on_lookup);
 
+// While it exists, a read-only database that this thread opens refuses the indexes that would end a writer's ATTACH.
+class WriterTrialScope {
+public:
+	WriterTrialScope();
+	WriterTrialScope(const WriterTrialScope &) = delete;
+	~WriterTrialScope();
+};
+
 class IndexSession {
 public:
 	explicit IndexSession(AttachedDatabase &database) : database(database) {
