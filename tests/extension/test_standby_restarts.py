@@ -1,5 +1,6 @@
 """A writer's open replaces a daemon that dies, unless the next one could fence a later writer."""
 
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,9 @@ import pytest
 
 from e2e.commands import get_status
 from e2e.support import count_rows, find_daemons, read_bucket, wait_until
+from e2e.test_dormancy import SHORT_LEASE, list_reader_leases
 from extension.attachments import attach_volume, create_attach_function, kill_process  # noqa: F401
+from testkit.mount import pause_process
 from testkit.store import Store
 
 INSERT_ITEM = "INSERT INTO items SELECT max(id) + 1 FROM items"
@@ -40,6 +43,29 @@ def test_standby_survives_the_loss_of_its_daemons(pool, store, attach, writer, t
         rule.wait_until_triggered()
         kill_process(*find_daemons(tmp_path / "standby"))
     assert count_rows(standby.result().execute(INSERT_ITEM)) == 5
+
+
+def test_standby_takes_over_after_a_pause_has_ended_its_lease(store, url, writer, start_python):
+    standby = start_python(f"""
+        import os
+        os.environ["AWS_ENDPOINT_URL"] = {store.get_endpoint("standby")!r}
+        print(os.getpid(), flush=True)
+        options = {{"dormancy_timeout": 1}}
+        writer = pailfs.open_writer(
+            url, if_active="wait", mount_options={SHORT_LEASE}, attach_options=options
+        )
+        print(writer.execute({INSERT_ITEM!r}).fetchall(), flush=True)
+    """)
+    pid = int(standby.read_line())
+    wait_until(lambda: store.count_requests(client="standby", key_contains="heartbeat") >= 2)
+    pause_process(pid)
+    try:
+        writer.execute(INSERT_ITEM)
+        writer.close()
+        wait_until(lambda: not list_reader_leases(url))
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert standby.read_line() == "[(1,)]"
 
 
 @pytest.mark.parametrize("key", ["manifest", "logs/"], ids=["starting", "trial_open"])

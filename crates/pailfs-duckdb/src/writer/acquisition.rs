@@ -57,6 +57,19 @@ pub(super) fn open_writer_session(
     }
 }
 
+/// Repeats a standby's `attempt` while it fails for an expired lease, as after a pause of the process.
+fn retry_after_expiry<T>(options: &AttachOptions, attempt: impl Fn() -> Result<T>) -> Result<T> {
+    let may_wait = options.if_active == IfActive::Wait;
+    loop {
+        match attempt() {
+            Err(error) if may_wait && error.kind == ErrorKind::SnapshotExpired => {
+                sleep(RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
+
 /// Replaces the volume's writer as `options.if_active` allows.
 fn acquire_volume(
     session: &Arc<Session>,
@@ -72,15 +85,11 @@ fn acquire_volume(
     let may_wait = options.if_active == IfActive::Wait;
     let mut may_repeat = true;
     loop {
-        let inactive_version = match session.call_daemon(&Request::FindInactiveVersion { may_wait })
-        {
-            Err(error) if may_wait && error.kind == ErrorKind::SnapshotExpired => {
-                sleep(RETRY_INTERVAL);
-                continue;
-            }
-            result => result?,
-        };
-        check_database(session, options, checked_version, &check_name, &open_trial)?;
+        let inactive_version = retry_after_expiry(options, || {
+            let version = session.call_daemon(&Request::FindInactiveVersion { may_wait })?;
+            check_database(session, options, checked_version, &check_name, &open_trial)?;
+            Ok(version)
+        })?;
         match registration.fence_writers(Some(inactive_version)) {
             // The newer version can be the last one of a writer that has closed since.
             Err(error)
