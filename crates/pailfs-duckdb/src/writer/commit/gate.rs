@@ -4,6 +4,7 @@
 //! It starts on demand, and ends when it is idle. At the limit on threads, a waiting caller syncs.
 
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -126,27 +127,33 @@ impl CommitGate {
         }
     }
 
-    /// Runs `step`, which [`Machine::poll_sync`] has returned, if it is a sync.
+    /// Runs `step`, which [`Machine::poll_sync`] has returned, if it is a sync. A panic ends the
+    /// writer, since the group's members would otherwise wait for ever.
     fn run_sync(&self, state: &mut MutexGuard<State>, step: SyncStep) {
-        match step {
+        let save = match step {
             SyncStep::Wait | SyncStep::WaitUntil(_) => return,
-            SyncStep::Sync => {
-                let (started_at, is_paced) = (Instant::now(), state.machine.is_paced());
-                let (outcome, delay) = MutexGuard::unlocked(state, || {
-                    let outcome = self.files.save_changes();
-                    let may_be_paced = is_paced || started_at.elapsed() >= MIN_PACED_SYNC_DURATION;
-                    let needs_delay = may_be_paced && outcome == Outcome::Saved;
-                    (
-                        outcome,
-                        if needs_delay { self.files.get_sync_delay() } else { Duration::ZERO },
-                    )
-                });
-                state.machine.record_outcome(outcome, Instant::now());
-                state.machine.record_sync_delay(delay, Instant::now());
-            }
-            SyncStep::SyncCheckpoint => self.save_checkpoint(state),
+            SyncStep::Sync => Self::save_group,
+            SyncStep::SyncCheckpoint => Self::save_checkpoint,
+        };
+        if catch_unwind(AssertUnwindSafe(|| save(self, state))).is_err() {
+            let message = "a sync panicked, so the writer must be opened again";
+            let failure =
+                self.files.failure.record_failure(Error::new(ErrorKind::Storage, message));
+            state.machine.record_outcome(Outcome::Unknown(failure), Instant::now());
         }
         self.announce_sync(state);
+    }
+
+    fn save_group(&self, state: &mut MutexGuard<State>) {
+        let (started_at, is_paced) = (Instant::now(), state.machine.is_paced());
+        let (outcome, delay) = MutexGuard::unlocked(state, || {
+            let outcome = self.files.save_changes();
+            let may_be_paced = is_paced || started_at.elapsed() >= MIN_PACED_SYNC_DURATION;
+            let needs_delay = may_be_paced && outcome == Outcome::Saved;
+            (outcome, if needs_delay { self.files.get_sync_delay() } else { Duration::ZERO })
+        });
+        state.machine.record_outcome(outcome, Instant::now());
+        state.machine.record_sync_delay(delay, Instant::now());
     }
 
     /// Starts the sync thread if a group needs it. Returns false if it cannot start.

@@ -32,6 +32,7 @@ pub enum SyncFault {
     LostReply,
     /// Another writer has opened, and the reply says so.
     Fence,
+    Panic,
 }
 
 /// The data of each write, by its offset.
@@ -156,6 +157,7 @@ impl File for StoreFile {
             Some(SyncFault::Fence) => {
                 Err(Error::new(ErrorKind::Fenced, "a newer writer has opened"))
             }
+            Some(SyncFault::Panic) => panic!("the sync has a bug"),
             Some(_) => Err(Error::new(ErrorKind::Disconnected, "the reply is lost")),
         }
     }

@@ -6,6 +6,9 @@ use std::time::{Duration, Instant};
 use pailfs_client::{Error, ErrorKind};
 
 use super::Store;
+use super::store::{ROWS_ENTRY, SyncFault};
+use crate::file_names::WAL_SUFFIX;
+use crate::files::DatabaseFiles;
 use crate::writer::commit::machine::Pause;
 use crate::writer::commit::{Access, CommitGate, FailureState, GroupKind, Outcome};
 
@@ -126,4 +129,22 @@ fn interrupted_member_leaves_the_writer_to_the_others() {
         while gate.wait_for_unsaved_group().is_err() {}
         assert_eq!(gate.get_unsaved_group_id(), 1);
     });
+}
+
+#[test]
+fn panic_of_a_sync_ends_the_writer_and_the_wait_of_its_members() {
+    let store = Store::default();
+    let files = store.open_files();
+    let gate = CommitGate::start(files.clone(), |_| Ok(()));
+    store.0.lock().sync_fault = Some(SyncFault::Panic);
+    let permit = gate.lock_commits(Access::Rows).unwrap();
+    let wal = files.clone().open_file(WAL_SUFFIX, true).unwrap().unwrap();
+    let deferral = files.defer_syncs();
+    wal.append(&[ROWS_ENTRY, 1]).and_then(|()| wal.sync()).unwrap();
+    gate.record_changes(GroupKind::SingleCommit);
+    let mut member = gate.join_group(1);
+    drop((deferral, permit));
+    assert!(matches!(member.wait_for_outcome(), Outcome::Unknown(_)));
+    assert!(store.check_failure().unwrap_err().message.contains("panicked"));
+    gate.stop();
 }
