@@ -251,6 +251,18 @@ def test_interrupt_ends_a_statement_that_waits_for_a_blocked_checkpoint(attach, 
     assert fetch_row(writer, f"ROLLBACK; {SUMMARY}") == AFTER_DELETE
 
 
+def test_failed_automatic_checkpoint_is_logged(attach):
+    writer = attach("writer", writer=True).execute("CREATE TABLE items (id INT); USE memory")
+    writer.execute("""
+        CALL enable_logging(level = 'warning', storage = 'memory');
+        SET debug_checkpoint_abort = 'before_header'; SET wal_autocheckpoint_entries = 1;
+        INSERT INTO db.items VALUES (1)
+    """)
+    query = "SELECT message FROM duckdb_logs WHERE message LIKE 'pailfs: the automatic checkpoint%'"
+    [(message,)] = wait_until(lambda: writer.execute(query).fetchall())
+    assert "Checkpoint aborted" in message
+
+
 def test_failed_checkpoint_ends_the_writer_and_keeps_its_commit(attach):
     writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT")
     writer.execute(f"SET debug_checkpoint_abort = 'before_truncate'; {DELETE}")

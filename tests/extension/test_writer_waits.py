@@ -84,8 +84,8 @@ def test_commits_on_two_volumes_do_not_wait_for_each_other_forever(store, attach
         wait(commits, TIMEOUT_SECONDS)
         for cursor in cursors:
             cursor.interrupt()
-    errors = [str(commit.exception()) for commit in commits if commit.exception()]
-    assert {"commit blocked" in error for error in errors} == {True}
+    assert [commit.exception() for commit in commits] == [None, None]
+    assert fetch_row(writer, "SELECT count(*) FROM (FROM db.items UNION FROM other.items)") == (0,)
 
 
 def test_interrupt_and_timeout_end_a_query_behind_a_blocked_commit(store, attach):

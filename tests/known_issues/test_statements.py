@@ -77,7 +77,7 @@ def test_writer_continues_after_a_checkpoint_that_runs_out_of_memory(attach):
     """)
     with pytest.raises(duckdb.Error, match="memory"):
         writer.execute("CHECKPOINT")
-    with report_matching_error("invalidated because checkpointing failed"):
+    with report_matching_error("a checkpoint failed, so the writer must be opened again"):
         writer.execute("RESET memory_limit; INSERT INTO items VALUES ('')")
 
 

@@ -2,6 +2,7 @@
 
 #include "adapter/connection_state.hpp"
 #include "adapter/process_exit.hpp"
+#include "adapter/unused_volumes.hpp"
 #include "common/cancellation.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/main/database_manager.hpp"
@@ -212,7 +213,17 @@ CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction trans
 }
 
 void ProxyCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {
-	GetReplicaCatalog(context).ScanSchemas(context, std::move(callback));
+	if (Transaction::TryGet(context, db) || !IsScanForHint()) {
+		GetReplicaCatalog(context).ScanSchemas(context, std::move(callback));
+	}
+}
+
+CatalogLookupBehavior ProxyCatalog::CatalogTypeLookupRule(CatalogType type) const {
+	return ChooseLookupRule(db, type);
+}
+
+bool ProxyCatalog::CheckAmbiguousCatalogOrSchema(ClientContext &context, const Identifier &schema) {
+	return MayHaveSchema(context, db, schema) && Catalog::CheckAmbiguousCatalogOrSchema(context, schema);
 }
 
 DatabaseSize ProxyCatalog::GetDatabaseSize(ClientContext &context) {

@@ -37,6 +37,9 @@ public:
 	                                              OnEntryNotFound if_not_found) override;
 	CatalogEntryLookup TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) override;
 	void ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) override;
+	// See unused_volumes.hpp.
+	CatalogLookupBehavior CatalogTypeLookupRule(CatalogType type) const override;
+	bool CheckAmbiguousCatalogOrSchema(ClientContext &context, const Identifier &schema) override;
 	DatabaseSize GetDatabaseSize(ClientContext &context) override;
 	vector<MetadataBlockInfo> GetMetadataInfo(ClientContext &context) override;
 

@@ -3,6 +3,7 @@
 #include "adapter/change_function.hpp"
 #include "adapter/file_system.hpp"
 #include "adapter/proxy_catalog.hpp"
+#include "adapter/unused_volumes.hpp"
 #include "adapter/writer_catalog.hpp"
 #include "common/cancellation.hpp"
 #include "duckdb/common/local_file_system.hpp"
@@ -119,6 +120,7 @@ void RegisterStatementHooks(DatabaseInstance &instance) {
 	extension.pre_bind_function = InspectStatement;
 	extension.post_bind_function = InspectPlan;
 	PlannerExtension::Register(instance.config, extension);
+	RegisterUnusedVolumes(instance);
 	RegisterAdbcIngestion(instance);
 	IsolateCatalogFunctions(instance);
 	RegisterViewListings(instance);

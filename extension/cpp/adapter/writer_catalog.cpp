@@ -2,6 +2,7 @@
 
 #include "adapter/connection_state.hpp"
 #include "adapter/process_exit.hpp"
+#include "adapter/unused_volumes.hpp"
 #include "adapter/verifier_pool.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_insert.hpp"
@@ -11,7 +12,9 @@
 #include "patches/index_listing.hpp"
 #include "patches/row_writes.hpp"
 #include "private_members.hpp"
+#include "replay/replay_isolation.hpp"
 #include "replay/row_group_loading.hpp"
+#include "writer/blocking_deletes.hpp"
 #include "writer/guarded_writer.hpp"
 #include "writer/idle_results.hpp"
 #include "writer/outdated_rows.hpp"
@@ -64,6 +67,7 @@ void WriterCatalog::Initialize(bool load_builtin) {
 void WriterCatalog::FinalizeLoad(optional_ptr<ClientContext> context) {
 	auto &manager = static_cast<WriterManager &>(GetAttached().GetTransactionManager());
 	manager.FinishRecovery();
+	MaskInvalidation(GetAttached());
 	// A ROLLBACK would detach the database without a call of OnDetach.
 	if (context && !context->transaction.IsAutoCommit()) {
 		manager.StopBackgroundCheckpoints();
@@ -86,6 +90,11 @@ PhysicalOperator &WriterCatalog::PlanInsert(ClientContext &context, PhysicalPlan
 	                           insert.table.GetStorage());
 }
 
+PhysicalOperator &WriterCatalog::PlanDelete(ClientContext &context, PhysicalPlanGenerator &planner,
+                                            LogicalDelete &deletion, PhysicalOperator &input) {
+	return BlockCheckpointsDuringDeletes(planner, DuckCatalog::PlanDelete(context, planner, deletion, input));
+}
+
 PhysicalOperator &WriterCatalog::PlanUpdate(ClientContext &context, PhysicalPlanGenerator &planner,
                                             LogicalUpdate &update, PhysicalOperator &input) {
 	return AddWritePreparation(context, planner, DuckCatalog::PlanUpdate(context, planner, update, input),
@@ -96,7 +105,8 @@ PhysicalOperator &WriterCatalog::PlanMergeInto(ClientContext &context, PhysicalP
                                                LogicalMergeInto &merge, PhysicalOperator &input) {
 	auto &plan =
 	    DuckCatalog::PlanMergeInto(context, planner, merge, AddKeyDeduplication(context, planner, merge, input));
-	return AddWritePreparation(context, planner, plan, merge.table.GetStorage());
+	return BlockCheckpointsDuringDeletes(planner,
+	                                     AddWritePreparation(context, planner, plan, merge.table.GetStorage()));
 }
 
 void WriterCatalog::ConfirmEpoch() {
@@ -139,13 +149,31 @@ optional_idx WriterCatalog::GetCatalogVersion(ClientContext &context) {
 }
 
 void WriterCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {
-	ConfirmEpoch();
+	if (!IsScanForHint()) {
+		ConfirmEpoch();
+	} else if (!Transaction::TryGet(context, db)) {
+		return;
+	}
 	DuckCatalog::ScanSchemas(context, std::move(callback));
+}
+
+CatalogLookupBehavior WriterCatalog::CatalogTypeLookupRule(CatalogType type) const {
+	return ChooseLookupRule(db, type);
+}
+
+bool WriterCatalog::CheckAmbiguousCatalogOrSchema(ClientContext &context, const Identifier &schema) {
+	return MayHaveSchema(context, db, schema) && DuckCatalog::CheckAmbiguousCatalogOrSchema(context, schema);
 }
 
 void WriterCatalog::OnDetach(ClientContext &context) {
 	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).StopBackgroundCheckpoints();
 	EndResultsOfClosedConnections(GetAttached(), context);
+	// The caller has one reference, and this call another.
+	is_close_deferred = GetAttached().shared_from_this().use_count() > 2;
+}
+
+bool WriterCatalog::ShouldSkipLastCheckpoint() const {
+	return is_close_deferred || HasFailed(*writer);
 }
 
 string WriterCatalog::GetDBPath() {
@@ -154,12 +182,7 @@ string WriterCatalog::GetDBPath() {
 
 // ATTACH OR REPLACE of the same path opens a new writer only if this one has failed.
 bool WriterCatalog::HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) {
-	try {
-		writer->check_failure();
-	} catch (rust::Error &) {
-		return true;
-	}
-	return new_path != path || options.db_type != "pailfs" || !options.options.empty();
+	return HasFailed(*writer) || new_path != path || options.db_type != "pailfs" || !options.options.empty();
 }
 
 } // namespace pailfs

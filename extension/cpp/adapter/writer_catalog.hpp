@@ -3,10 +3,11 @@
 
 #include "common/volume_files.hpp"
 #include "replay/replay_catalog.hpp"
+#include "tuning/checkpoint_merges.hpp"
 
 namespace pailfs {
 
-class WriterCatalog : public ReplayCatalog {
+class WriterCatalog : public ReplayCatalog, public ClosingCatalog {
 public:
 	WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer,
 	              const AttachOptions &options);
@@ -19,6 +20,8 @@ public:
 	                                            unique_ptr<LogicalOperator> scan) override;
 	PhysicalOperator &PlanInsert(ClientContext &context, PhysicalPlanGenerator &planner, LogicalInsert &insert,
 	                             optional_ptr<PhysicalOperator> input) override;
+	PhysicalOperator &PlanDelete(ClientContext &context, PhysicalPlanGenerator &planner, LogicalDelete &deletion,
+	                             PhysicalOperator &input) override;
 	PhysicalOperator &PlanUpdate(ClientContext &context, PhysicalPlanGenerator &planner, LogicalUpdate &update,
 	                             PhysicalOperator &input) override;
 	PhysicalOperator &PlanMergeInto(ClientContext &context, PhysicalPlanGenerator &planner, LogicalMergeInto &merge,
@@ -30,10 +33,14 @@ public:
 	vector<MetadataBlockInfo> GetMetadataInfo(ClientContext &context) override;
 	optional_idx GetCatalogVersion(ClientContext &context) override;
 	void ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) override;
+	// See unused_volumes.hpp.
+	CatalogLookupBehavior CatalogTypeLookupRule(CatalogType type) const override;
+	bool CheckAmbiguousCatalogOrSchema(ClientContext &context, const Identifier &schema) override;
 	void OnDetach(ClientContext &context) override;
 	string GetDBPath() override;
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 	~WriterCatalog() override;
+	bool ShouldSkipLastCheckpoint() const override;
 
 	rust::Box<Writer> writer;
 	DirectoryRegistration registration;
@@ -45,6 +52,9 @@ private:
 
 	string path;
 	string url;
+	// Whether a transaction had a reference at the DETACH. The close is then a part of that transaction's end, whose
+	// COMMIT would wait for the last checkpoint, and raise its error.
+	atomic<bool> is_close_deferred {false};
 };
 
 } // namespace pailfs

@@ -22,12 +22,16 @@ DatabaseInstance &GetMaskingInstance() {
 
 // Setting `disable_database_invalidation` on `instance` would also let the host's failed transactions commit. So only
 // the instance's own ValidChecker gets the setting, through the reference that is its last member.
-void MaskInvalidation(DatabaseInstance &instance, bool is_masked) {
-	auto settings_source = LocateSettingsSource(ValidChecker::Get(instance));
+void SetMask(ValidChecker &checker, DatabaseInstance &instance, bool is_masked) {
+	auto settings_source = LocateSettingsSource(checker);
 	auto expected = is_masked ? &instance : &GetMaskingInstance();
 	// If the layout has changed, the comparison fails and nothing is written.
 	__atomic_compare_exchange_n(settings_source, &expected, is_masked ? &GetMaskingInstance() : &instance, false,
 	                            __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+}
+
+void MaskInvalidation(DatabaseInstance &instance, bool is_masked) {
+	SetMask(ValidChecker::Get(instance), instance, is_masked);
 }
 
 // DuckDB does not record which statement has invalidated the instance. So if a statement fails with an error type
@@ -95,6 +99,14 @@ bool InvalidationMask::WithdrawInvalidation() {
 	}
 	state.withdrawal_count++;
 	return true;
+}
+
+void MaskInvalidation(AttachedDatabase &database) {
+	SetMask(ValidChecker::Get(database), database.GetDatabase(), true);
+}
+
+bool HasFailedCheckpoint(AttachedDatabase &database) {
+	return GetInvalidationFlag(ValidChecker::Get(database));
 }
 
 void RegisterInvalidationObserver(ClientContext &context) {

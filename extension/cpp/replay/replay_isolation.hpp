@@ -28,6 +28,13 @@ private:
 	InstanceState &state;
 };
 
+// Keeps DuckDB from refusing `database` after a failed checkpoint. It would also fail the COMMIT of each transaction
+// that has only read it, even after saving that. The caller must refuse later changes itself.
+void MaskInvalidation(AttachedDatabase &database);
+
+// Whether a checkpoint of `database` has failed half-way, with or without a mask.
+bool HasFailedCheckpoint(AttachedDatabase &database);
+
 // Lets the failures of `context` invalidate the instance in spite of a mask.
 void RegisterInvalidationObserver(ClientContext &context);
 

@@ -265,7 +265,8 @@ bool NameLookups::IsReusable(ClientContext &context) const {
 	if (!are_entries_reusable || has_replacement_scan || !replica || HasRenamedDatabase(context)) {
 		return false;
 	}
-	// Every lookup opens a transaction in its database, even if it finds nothing or bypasses the callback.
+	// A lookup opens a transaction in its database, even if it finds nothing or bypasses the callback. It can skip only
+	// a volume of the search path, which a later version can give the name.
 	auto search_path = ListSearchPath(context);
 	auto is_in_key = [&](AttachedDatabase &database) {
 		if (IsReader(database) || IsReplica(database)) {
@@ -275,7 +276,12 @@ bool NameLookups::IsReusable(ClientContext &context) const {
 		                   [&](auto &entry) { return entry.GetCatalog() == database.GetName(); });
 	};
 	auto &databases = MetaTransaction::Get(context).OpenedTransactions();
-	return std::all_of(databases.begin(), databases.end(), is_in_key);
+	auto is_other_reader = [&](auto &entry) {
+		auto database = DatabaseManager::Get(context).GetDatabase(entry.GetCatalog());
+		return database && IsReader(*database) && database->oid != replica->oid;
+	};
+	return std::all_of(databases.begin(), databases.end(), is_in_key) &&
+	       std::none_of(search_path.begin(), search_path.end(), is_other_reader);
 }
 
 } // namespace pailfs

@@ -80,13 +80,18 @@ void SetRowGroupSize(DataTable &table, idx_t row_group_size) {
 
 void MergeLimitExtension::OnCheckpointStart(AttachedDatabase &database, CheckpointOptions options) {
 	auto &storage = database.GetStorageManager().Cast<SingleFileStorageManager>();
+	auto is_close = options.wal_action == CheckpointWALAction::DELETE_WAL;
+	auto closing_catalog = is_close ? dynamic_cast<ClosingCatalog *>(&database.GetCatalog()) : nullptr;
+	if (closing_catalog && closing_catalog->ShouldSkipLastCheckpoint()) {
+		// DuckDB then takes the WAL for empty, and leaves it in place.
+		storage.SetWALSize(0);
+	}
 	if (storage.GetWALSize() == 0 && options.action != CheckpointAction::ALWAYS_CHECKPOINT &&
 	    !DBConfig::Get(database).options.force_checkpoint) {
 		return;
 	}
 	// DuckDB's own call can throw, and then skips OnCheckpointEnd. After a success of this one, it has no such failure.
-	auto has_context = options.wal_action != CheckpointWALAction::DELETE_WAL;
-	if (!(storage.*GetIndexBinding())(has_context, false)) {
+	if (!(storage.*GetIndexBinding())(!is_close, false)) {
 		return;
 	}
 	CheckpointPrefetch prefetch(database);

@@ -10,6 +10,13 @@
 
 namespace pailfs {
 
+// A base class of a writer's catalog.
+struct ClosingCatalog {
+	virtual ~ClosingCatalog() = default;
+	// Whether the close must omit its checkpoint. Every commit is saved without it.
+	virtual bool ShouldSkipLastCheckpoint() const = 0;
+};
+
 // Also starts the downloads of each checkpoint. DuckDB calls both methods for the checkpoint of a DETACH too.
 class MergeLimitExtension : public StorageExtension {
 public:

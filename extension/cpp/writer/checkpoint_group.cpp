@@ -8,6 +8,7 @@
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
+#include "replay/replay_isolation.hpp"
 #include "writer/commit_outcome.hpp"
 #include "writer/commit_validation.hpp"
 
@@ -218,7 +219,7 @@ ErrorData CheckpointGroup::CatchCheckpointError(bool is_required, const std::fun
 	} catch (std::exception &exception) {
 		ErrorData error(exception);
 		// DuckDB invalidates nothing if it fails before the checkpoint has started.
-		if (is_required || gate.has_unsynced_header() || ValidChecker::IsInvalidated(database) ||
+		if (is_required || gate.has_unsynced_header() || HasFailedCheckpoint(database) ||
 		    ValidChecker::IsInvalidated(database.GetDatabase())) {
 			writer.record_failure("a checkpoint failed, so the writer must be opened again: " + error.RawMessage());
 		}

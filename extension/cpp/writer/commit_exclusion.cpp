@@ -180,6 +180,10 @@ struct LogicalCommitExclusion : LogicalExtensionOperator {
 
 } // namespace
 
+bool HasAlterWait(ClientContext &context) {
+	return ExclusionState::Get(context).alter_wait.has_value();
+}
+
 std::optional<rust::Box<CheckpointWait>> TakeAlterWait(ClientContext &context) {
 	auto &state = ExclusionState::Get(context);
 	// A query that has passed the pause can delay the commit, and writes must not fail against the ALTER meanwhile.

@@ -25,6 +25,9 @@ namespace pailfs {
 // Applies these rules to `plan`, whose statement changes a writer's database.
 void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan);
 
+// Whether an ALTER of the current query pauses the new transactions of its writer.
+bool HasAlterWait(ClientContext &context);
+
 // Returns the wait that has preceded an ALTER of the current query, if any. It pauses new transactions. An ALTER
 // that HasHostFunction keeps it until the query has ended.
 std::optional<rust::Box<CheckpointWait>> TakeAlterWait(ClientContext &context);

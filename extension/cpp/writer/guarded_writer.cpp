@@ -5,6 +5,7 @@
 #include "writer/cancelled_transactions.hpp"
 #include "writer/commit_outcome.hpp"
 #include "writer/sequence_values.hpp"
+#include "writer/volume_private_members.hpp"
 
 #include <cstdio>
 #include <optional>
@@ -57,6 +58,8 @@ struct WriteScope {
 	string file_error;
 };
 
+} // namespace
+
 bool HasFailed(const Writer &writer) {
 	try {
 		writer.check_failure();
@@ -65,8 +68,6 @@ bool HasFailed(const Writer &writer) {
 		return true;
 	}
 }
-
-} // namespace
 
 void RecordFileError(const string &message) {
 	auto scope = current_scope;
@@ -95,6 +96,7 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 	}
 	std::optional<rust::Box<SigintDeferral>> sigint_deferral;
 	try {
+		EndReadsOfOtherWriters(transaction);
 		SaveSequenceValues(context, duck_transaction);
 		if (duck_transaction.ChangesMade()) {
 			EnableCancellation(context);
@@ -105,7 +107,7 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 			}
 		}
 	} catch (std::exception &exception) {
-		RollbackTransaction(transaction);
+		RollbackGuarded(transaction);
 		return ErrorData(exception);
 	}
 	return CommitGuarded(context, transaction, sigint_deferral.has_value());
@@ -133,7 +135,29 @@ ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transactio
 	return ErrorData(ExceptionType::TRANSACTION, error.RawMessage() + "; " + outcome);
 }
 
+void GuardedWriterManager::EndReadsOfOtherWriters(Transaction &transaction) {
+	auto meta_transaction = FindMetaTransaction(transaction.Cast<DuckTransaction>());
+	if (!meta_transaction) {
+		return;
+	}
+	for (auto &[database, entry] : GetDatabaseTransactions(*meta_transaction)) {
+		if (&database.get() == &db || entry.state != TransactionState::UNCOMMITTED) {
+			continue;
+		}
+		auto manager = dynamic_cast<GuardedWriterManager *>(&entry.transaction.manager);
+		if (manager && entry.transaction.IsReadOnly() && !entry.transaction.Cast<DuckTransaction>().ChangesMade()) {
+			entry.state = TransactionState::ROLLED_BACK;
+			manager->RollbackGuarded(entry.transaction);
+		}
+	}
+}
+
 void GuardedWriterManager::RollbackTransaction(Transaction &transaction) {
+	EndReadsOfOtherWriters(transaction);
+	RollbackGuarded(transaction);
+}
+
+void GuardedWriterManager::RollbackGuarded(Transaction &transaction) {
 	auto error = RunGuarded(db.GetDatabase(), writer, [&] { WriterManager::RollbackTransaction(transaction); });
 	// A failed writer saves nothing more, which is all that a rollback promises.
 	if (error.HasError() && !HasFailed(writer)) {

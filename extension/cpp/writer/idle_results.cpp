@@ -12,9 +12,9 @@
 #include "duckdb/parallel/task_scheduler.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
-#include "private_members.hpp"
 #include "tuning/wal_bytes.hpp"
 #include "writer/drained_result.hpp"
+#include "writer/volume_private_members.hpp"
 
 #include <thread>
 
@@ -88,8 +88,13 @@ bool HasOpenAutocommitResult(ClientContext &context) {
 bool IsReadOnlyUserOf(MetaTransaction &transaction, const IdleResults::Selector &is_selected) {
 	// A task holds this lock while it starts a transaction, and can then be waiting for the calling thread.
 	unique_lock<mutex> guard(GetMetaTransactionLock(transaction), std::try_to_lock);
-	auto &databases = transaction.OpenedTransactions();
-	return guard && !transaction.ModifiedDatabase() && std::any_of(databases.begin(), databases.end(), is_selected);
+	if (!guard || transaction.ModifiedDatabase()) {
+		return false;
+	}
+	// A lookup can keep a database open without a transaction on it.
+	lock_guard<mutex> reference_guard(GetReferenceLock(transaction));
+	auto &databases = GetReferencedDatabases(transaction);
+	return std::any_of(databases.begin(), databases.end(), [&](auto &entry) { return is_selected(entry.first); });
 }
 
 Clock::duration MeasureIdleDuration(ClientContext &context) {

@@ -56,13 +56,32 @@ void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction
 	activity->active_at = now;
 	gate.record_transaction_start();
 	lock_guard<mutex> guard(lock);
-	records.emplace(transaction.GetTransactionId(),
-	                Record {context, std::move(activity), std::move(cancellation), now, &transaction});
+	records.emplace(transaction.GetTransactionId(), Record {context, context.ActiveTransaction(), std::move(activity),
+	                                                        std::move(cancellation), now, &transaction});
 }
 
 idx_t RunningTransactions::CountTransactions() {
 	lock_guard<mutex> guard(lock);
 	return records.size();
+}
+
+optional_ptr<MetaTransaction> RunningTransactions::FindMetaTransaction(DuckTransaction &transaction) {
+	lock_guard<mutex> guard(lock);
+	auto entry = records.find(transaction.GetTransactionId());
+	auto is_listed = entry != records.end() && entry->second.transaction == &transaction;
+	return is_listed ? &entry->second.meta_transaction : nullptr;
+}
+
+std::shared_ptr<StorageLockKey> RunningTransactions::ShareStatementKey(DuckTransaction &transaction,
+                                                                       unique_ptr<StorageLockKey> key) {
+	lock_guard<mutex> guard(lock);
+	auto &statement_key = records.at(transaction.GetTransactionId()).statement_key;
+	auto shared_key = statement_key.lock();
+	if (!shared_key) {
+		shared_key.reset(key.release());
+		statement_key = shared_key;
+	}
+	return shared_key;
 }
 
 RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTransaction &transaction)
@@ -91,7 +110,7 @@ RunningTransactions::Ending::~Ending() {
 void RunningTransactions::Record::CopyTransactionState() {
 	if (transaction) {
 		bound = LoadRelaxed(transaction->view.visibility_bound);
-		has_checkpoint_key = LoadRelaxed(GetCheckpointKeyPointer(*transaction)) != nullptr;
+		has_checkpoint_key = LoadRelaxed(GetCheckpointKeyPointer(*transaction)) != nullptr || !statement_key.expired();
 		is_read_only = LoadRelaxed(GetReadOnlyFlag(*transaction));
 	}
 }

@@ -57,6 +57,10 @@ public:
 
 	void AddTransaction(ClientContext &context, DuckTransaction &transaction);
 	idx_t CountTransactions();
+	// Returns the owner of `transaction`, or null if that is not listed. A connection that commits no longer has it.
+	optional_ptr<MetaTransaction> FindMetaTransaction(DuckTransaction &transaction);
+	// Returns `key`, a key of the checkpoint lock, or an equivalent one. It makes `transaction` a blocker.
+	std::shared_ptr<StorageLockKey> ShareStatementKey(DuckTransaction &transaction, unique_ptr<StorageLockKey> key);
 
 	// Returns the transactions outside `ignored_ids` that have a key of the checkpoint lock, or cannot see the commit
 	// `destructive_commit`, whose old data the checkpoint would destroy.
@@ -78,6 +82,7 @@ private:
 
 		// Valid while `transaction` is set, since a connection ends its transaction before it is destroyed.
 		ClientContext &context;
+		MetaTransaction &meta_transaction;
 		shared_ptr<ActivityState> activity;
 		shared_ptr<TransactionCancellation> cancellation;
 		std::chrono::steady_clock::time_point started_at;
@@ -87,6 +92,7 @@ private:
 		bool has_checkpoint_key = false;
 		bool is_read_only = true;
 		bool has_alter_wait = false;
+		std::weak_ptr<StorageLockKey> statement_key {};
 	};
 
 	Blocker DescribeBlocker(const Record &record) const;

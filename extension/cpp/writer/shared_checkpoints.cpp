@@ -194,17 +194,24 @@ bool SharedCheckpoints::RunInTransaction(DuckTransaction &transaction, const std
 	return true;
 }
 
-void SharedCheckpoints::WaitForRunningCheckpoint() {
+unique_lock<std::timed_mutex> SharedCheckpoints::WaitForRunningCheckpoint() {
 	constexpr auto INTERRUPT_CHECK_INTERVAL = std::chrono::milliseconds(20);
 	unique_lock<std::timed_mutex> guard(checkpoint_lock, std::defer_lock);
+	auto started_at = std::chrono::steady_clock::now();
 	// GCC 12's ThreadSanitizer misses a lock with the steady clock.
-	for (uint64_t waited = 0; !guard.try_lock_until(std::chrono::system_clock::now() + INTERRUPT_CHECK_INTERVAL);) {
+	while (!guard.try_lock_until(std::chrono::system_clock::now() + INTERRUPT_CHECK_INTERVAL)) {
 		CallRust([&] { writer.check_failure(); });
-		waited += INTERRUPT_CHECK_INTERVAL.count();
-		if (is_wait_interrupted(waited)) {
+		auto waited = (std::chrono::steady_clock::now() - started_at) / std::chrono::milliseconds(1);
+		if (is_wait_interrupted(NumericCast<uint64_t>(waited))) {
 			throw InterruptException();
 		}
 	}
+	return guard;
+}
+
+std::shared_ptr<StorageLockKey> SharedCheckpoints::BlockCheckpoints(DuckTransaction &transaction) {
+	auto guard = WaitForRunningCheckpoint();
+	return running_transactions.ShareStatementKey(transaction, manager.SharedCheckpointLock());
 }
 
 void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_query) {
@@ -223,12 +230,24 @@ void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_qu
 		}
 		std::shared_ptr<AutomaticClaim> claim(new AutomaticClaim {gate.claim_automatic_checkpoint()});
 		if (claim->permit->is_held()) {
-			WaitForCheckpoint(context, *wait, nullptr, claim);
+			auto result = WaitForCheckpoint(context, *wait, nullptr, claim);
 			if (!claim->is_in_background) {
-				ReportWalSize();
+				ReportAutomaticCheckpoint(result.value_or(ErrorData()));
 			}
 		}
-	} catch (std::exception &) { // NOLINT(bugprone-empty-catch): an interrupt only postpones the checkpoint
+	} catch (std::exception &exception) {
+		ReportAutomaticCheckpoint(ErrorData(exception));
+	}
+}
+
+void SharedCheckpoints::ReportAutomaticCheckpoint(const ErrorData &error) noexcept {
+	try {
+		if (error.HasError()) {
+			DUCKDB_LOG_WARNING(database.GetDatabase(), "pailfs: the automatic checkpoint of database %s has failed: %s",
+			                   database.GetName(), error.RawMessage());
+		}
+		ReportWalSize();
+	} catch (std::exception &) { // NOLINT(bugprone-empty-catch): the saved commit must not fail for lack of memory
 	}
 }
 
@@ -327,8 +346,8 @@ bool SharedCheckpoints::TryStartInBackground(ClientContext &context, std::shared
 		// An error that matters has ended the writer, whose next transaction reports it.
 		RunGuarded(database.GetDatabase(), writer, [&] {
 			CheckpointScope scope;
-			if (TryWriteCheckpoint(own_context, *own_exclusion, on_start)) {
-				ReportWalSize();
+			if (auto result = TryWriteCheckpoint(own_context, *own_exclusion, on_start)) {
+				ReportAutomaticCheckpoint(*result);
 			}
 		});
 	});

@@ -40,8 +40,11 @@ public:
 	bool RunStatement(ClientContext &context, bool is_forced);
 	// Runs `checkpoint`, which is DuckDB's statement inside `transaction`. Returns false as RunStatement does.
 	bool RunInTransaction(DuckTransaction &transaction, const std::function<void()> &checkpoint);
-	// DuckDB waits for its checkpoint lock without a check for interrupts. This wait has one.
-	void WaitForRunningCheckpoint();
+	// DuckDB waits for its checkpoint lock without a check for interrupts. This wait has one. The next checkpoint waits
+	// for the result's release.
+	unique_lock<std::timed_mutex> WaitForRunningCheckpoint();
+	// Waits likewise, and makes `transaction` a blocker of checkpoints for the lifetime of the result.
+	std::shared_ptr<StorageLockKey> BlockCheckpoints(DuckTransaction &transaction);
 	// Never fails, because the caller's commit is saved. The writer's next transaction reports a failed checkpoint.
 	void CheckpointIfDue(ClientContext &context, bool is_after_query);
 	// Counts `bytes` toward `checkpoint_threshold` until the next checkpoint, and also `logged_bytes` toward the WAL's
@@ -89,6 +92,8 @@ private:
 	// Moves the queued members into `group`. Requires the leader's permit.
 	void AdmitQueuedMembers();
 	void CancelBlockers(CheckpointWait &wait, const rust::Vec<Blocker> &blockers);
+	// Logs `error`, if there is one, and calls ReportWalSize.
+	void ReportAutomaticCheckpoint(const ErrorData &error) noexcept;
 	// Updates the status, and logs the start of a postponement.
 	void ReportWalSize();
 	// Returns the commit permit for a checkpoint, or nothing once that `is_blocked`. The permit's holder can be a

@@ -16,10 +16,10 @@
 namespace pailfs {
 namespace {
 
-// See DuckTransaction::SetModifications.
+// See DuckTransaction::SetModifications, and blocking_deletes.hpp.
 bool NeedsCheckpointLock(const DatabaseModificationType &type) {
 	return type.UpdateData() || type.AlterTable() || type.CreateCatalogEntry() || type.DropCatalogEntry() ||
-	       type.Sequence() || type.CreateIndex();
+	       type.Sequence() || type.CreateIndex() || type.DeleteData();
 }
 
 void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {

@@ -3,12 +3,14 @@
 #include "common/cancellation.hpp"
 #include "duckdb/main/connection.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
 #include "patches/foreign_key_ends.hpp"
 #include "replay/storage_upgrade.hpp"
 #include "tuning/replayed_indexes.hpp"
 #include "tuning/wal_bytes.hpp"
 #include "writer/alter_functions.hpp"
 #include "writer/cancelled_transactions.hpp"
+#include "writer/commit_exclusion.hpp"
 #include "writer/commit_outcome.hpp"
 #include "writer/commit_validation.hpp"
 #include "writer/stored_dependencies.hpp"
@@ -56,7 +58,9 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 		return ReplayManager::StartTransaction(context);
 	}
 	TransactionCancellation::ThrowIfCancelled(context);
-	auto may_pass_alter = IsInsideTask() || (host_function_token.use_count() > 1 && IsAutocommitQuery(context));
+	// Two ALTERs that each read the other's volume would wait for each other.
+	auto may_pass_alter =
+	    IsInsideTask() || HasAlterWait(context) || (host_function_token.use_count() > 1 && IsAutocommitQuery(context));
 	auto permit = CallRust([&] { return gate->enter_transaction(context.GetConnectionId(), may_pass_alter); });
 	auto &transaction = saved_snapshot.StartTransaction(context);
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.
@@ -84,6 +88,10 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 	auto is_internal = IsInternal();
 	auto has_changes = duck_transaction.ChangesMade();
 	auto transaction_id = duck_transaction.GetTransactionId();
+	auto meta_transaction = FindMetaTransaction(duck_transaction);
+	auto modified_database = meta_transaction ? meta_transaction->ModifiedDatabase() : nullptr;
+	// This volume's checkpoint would delay that commit.
+	auto has_modified_other_database = modified_database && modified_database.get() != &db;
 	ErrorData error;
 	{
 		RunningTransactions::Ending ending(running_transactions, duck_transaction);
@@ -93,7 +101,8 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 	}
 	if (error.HasError()) {
 		row_conflicts.EndCommit(transaction_id, 0);
-	} else if (!is_internal && !TransactionCancellation::FindError(context).HasError()) {
+	} else if (!is_internal && !has_modified_other_database &&
+	           !TransactionCancellation::FindError(context).HasError()) {
 		checkpoints.CheckpointIfDue(context, !has_changes);
 	}
 	return error;

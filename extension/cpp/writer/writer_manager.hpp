@@ -39,6 +39,12 @@ public:
 	void WaitForRunningCheckpoint() {
 		checkpoints.WaitForRunningCheckpoint();
 	}
+	std::shared_ptr<StorageLockKey> BlockCheckpoints(DuckTransaction &transaction) {
+		return checkpoints.BlockCheckpoints(transaction);
+	}
+	optional_ptr<MetaTransaction> FindMetaTransaction(DuckTransaction &transaction) {
+		return running_transactions.FindMetaTransaction(transaction);
+	}
 	void StopBackgroundCheckpoints() {
 		checkpoints.StopBackgroundCheckpoints();
 	}

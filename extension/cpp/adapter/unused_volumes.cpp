@@ -1,0 +1,209 @@
+#include "adapter/unused_volumes.hpp"
+
+#include "adapter/connection_state.hpp"
+#include "adapter/proxy_catalog.hpp"
+#include "common/cancellation.hpp"
+#include "common/host_calls.hpp"
+#include "common/volume_files.hpp"
+#include "duckdb/catalog/catalog_entry/duck_schema_entry.hpp"
+#include "duckdb/catalog/catalog_search_path.hpp"
+#include "duckdb/catalog/default/default_schemas.hpp"
+#include "duckdb/catalog/duck_catalog.hpp"
+#include "duckdb/main/client_data.hpp"
+#include "duckdb/main/database_manager.hpp"
+#include "duckdb/parser/expression/constant_expression.hpp"
+#include "duckdb/parser/statement/set_statement.hpp"
+#include "duckdb/planner/planner_extension.hpp"
+#include "replay/replay_manager.hpp"
+#include "writer/volume_private_members.hpp"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace pailfs {
+namespace {
+
+// glibc records the owner of each mutex.
+bool IsLockedByThisThread(mutex &lock) {
+	return __atomic_load_n(&lock.native_handle()->__data.__owner, __ATOMIC_RELAXED) == syscall(SYS_gettid);
+}
+
+// Returns the connection whose statement this thread is planning or executing, if it has a transaction. DuckDB passes
+// none to a lookup rule.
+shared_ptr<ClientContext> FindStatementContext() {
+	auto context = FindRunningContext();
+	// Outside a task, that connection can have moved to another thread.
+	auto is_in_use = context && (IsInsideTask() || IsLockedByThisThread(GetContextLock(*context)));
+	return is_in_use && context->transaction.HasActiveTransaction() ? context : nullptr;
+}
+
+bool IsReader(AttachedDatabase &database) {
+	return dynamic_cast<ProxyCatalog *>(&database.GetCatalog()) != nullptr;
+}
+
+bool IsVolume(AttachedDatabase &database) {
+	return IsReader(database) || HasPailfsStorage(database);
+}
+
+// Returns the database with the entries of `database`, which for a reader is its newest replica. Returns null if only a
+// transaction can find them.
+shared_ptr<AttachedDatabase> FindEntrySource(ClientContext &context, AttachedDatabase &database) {
+	if (!IsReader(database)) {
+		return database.GetCatalog().IsDuckCatalog() ? database.shared_from_this() : nullptr;
+	}
+	auto &state = ConnectionState::Get(context);
+	lock_guard<mutex> guard(state.lock);
+	auto hold = state.holds.find(database.oid);
+	auto has_hold = hold != state.holds.end() && hold->second.hold;
+	return has_hold ? nullptr : database.GetCatalog().Cast<ProxyCatalog>().pool->FindAnyReplica();
+}
+
+// Calls `visit` with each version of each entry, whichever transaction sees it.
+void VisitVersions(CatalogSet &set, const std::function<void(CatalogEntry &)> &visit) {
+	lock_guard<mutex> guard(set.GetCatalogLock());
+	for (auto &chain : GetCatalogEntryMap(set).Entries()) {
+		for (auto entry = chain.second.get(); entry; entry = entry->HasChild() ? &entry->Child() : nullptr) {
+			if (!entry->deleted) {
+				visit(*entry);
+			}
+		}
+	}
+}
+
+void AddEntryNames(CatalogSet &schemas, CatalogType type, identifier_set_t &names) {
+	VisitVersions(schemas, [&](CatalogEntry &schema) {
+		if (schema.type != CatalogType::SCHEMA_ENTRY) {
+			return;
+		}
+		VisitVersions(schema.Cast<DuckSchemaEntry>().GetCatalogSet(type), [&](CatalogEntry &entry) {
+			if (!entry.internal) {
+				names.insert(entry.name);
+			}
+		});
+		AddEntryNames(schema.Cast<DuckSchemaEntry>().GetCatalogSet(CatalogType::SCHEMA_ENTRY), type, names);
+	});
+}
+
+// Returns the names that users have given to entries that a lookup of `type` can find.
+identifier_set_t ListEntryNames(AttachedDatabase &source, CatalogType type) {
+	identifier_set_t names;
+	AddEntryNames(source.GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet(), type, names);
+	return names;
+}
+
+bool HasSystemEntry(ClientContext &context, const Identifier &schema_name, CatalogType type,
+                    const identifier_set_t &names) {
+	auto transaction = CatalogTransaction::GetSystemCatalogTransaction(context);
+	auto schema = Catalog::GetSystemCatalog(context).GetSchema(transaction, schema_name, OnEntryNotFound::RETURN_NULL);
+	return schema && std::any_of(names.begin(), names.end(), [&](auto &name) {
+		       return schema->LookupEntry(transaction, EntryLookupInfo(type, QualifiedName(name))) != nullptr;
+	       });
+}
+
+// Whether a catalog that follows `volume` in the search path can have an entry with one of `names`.
+bool MayShadowEntry(ClientContext &context, AttachedDatabase &volume, CatalogType type, const identifier_set_t &names) {
+	bool is_after_volume = false;
+	for (auto &entry : ClientData::Get(context).catalog_search_path->Get()) {
+		auto name = entry.GetCatalog().empty() ? DatabaseManager::TryGetDefaultDatabase(context) : entry.GetCatalog();
+		is_after_volume |= name == volume.GetName();
+		if (name == SYSTEM_CATALOG) {
+			if (HasSystemEntry(context, entry.GetSchema(), type, names)) {
+				return true;
+			}
+			continue;
+		}
+		auto is_later = is_after_volume && name != volume.GetName();
+		auto database = is_later ? DatabaseManager::Get(context).GetDatabase(context, name) : nullptr;
+		if (!database) {
+			continue;
+		}
+		auto source = FindEntrySource(context, *database);
+		auto other_names = source ? ListEntryNames(*source, type) : names;
+		if (std::any_of(names.begin(), names.end(), [&](auto &own_name) { return other_names.count(own_name) > 0; })) {
+			return true;
+		}
+	}
+	return false;
+}
+
+bool HasSelectedOtherDatabase(ClientContext &context, AttachedDatabase &reader) {
+	auto &opened = context.ActiveTransaction().OpenedTransactions();
+	return DatabaseManager::TryGetDefaultDatabase(context) != reader.GetName() ||
+	       std::any_of(opened.begin(), opened.end(), IsVolume);
+}
+
+// `USE name` first searches the default database for a schema `name`.
+void QualifySelectedDatabases(ClientContext &context, SetStatement &statement) {
+	auto is_list = statement.name == "search_path";
+	if (statement.set_type != SetType::SET || statement.scope == SetScope::VARIABLE ||
+	    (!is_list && statement.name != "schema")) {
+		return;
+	}
+	auto &value = statement.Cast<SetVariableStatement>().value;
+	auto constant = dynamic_cast<ConstantExpression *>(value.get());
+	auto &manager = DatabaseManager::Get(context);
+	auto volume = constant ? manager.GetDatabase(context, DatabaseManager::TryGetDefaultDatabase(context)) : nullptr;
+	if (!volume || !IsVolume(*volume) || constant->GetLiteral().IsNull()) {
+		return;
+	}
+	auto text = constant->GetLiteral().ToValue().ToString();
+	auto entries =
+	    is_list ? CatalogSearchEntry::ParseList(text) : vector<CatalogSearchEntry> {CatalogSearchEntry::Parse(text)};
+	for (auto &entry : entries) {
+		auto name = entry.GetSchema();
+		auto is_in_path = !ClientData::Get(context).catalog_search_path->GetDefaultCatalog(name).empty();
+		auto database = entry.GetCatalog().empty() && !is_in_path ? manager.GetDatabase(context, name) : nullptr;
+		auto schema = database ? database->GetCatalog().GetDefaultSchema() : nullopt;
+		if (schema && !MayHaveSchema(context, *volume, name)) {
+			entry = CatalogSearchEntry(name, *schema);
+			value = ConstantExpression::String(CatalogSearchEntry::ListToString(entries));
+		}
+	}
+}
+
+} // namespace
+
+void RegisterUnusedVolumes(DatabaseInstance &instance) {
+	PlannerExtension extension;
+	extension.pre_bind_function = [](PlannerExtensionInput &input, SQLStatement &statement) {
+		if (statement.type == StatementType::SET_STATEMENT) {
+			QualifySelectedDatabases(input.context, statement.Cast<SetStatement>());
+		}
+	};
+	PlannerExtension::Register(instance.config, extension);
+}
+
+CatalogLookupBehavior ChooseLookupRule(AttachedDatabase &volume, CatalogType type) {
+	static constexpr std::array BUILT_IN_TYPES {
+	    CatalogType::SCALAR_FUNCTION_ENTRY, CatalogType::AGGREGATE_FUNCTION_ENTRY, CatalogType::WINDOW_FUNCTION_ENTRY,
+	    CatalogType::MACRO_ENTRY,           CatalogType::TABLE_FUNCTION_ENTRY,     CatalogType::TABLE_MACRO_ENTRY,
+	    CatalogType::PRAGMA_FUNCTION_ENTRY, CatalogType::COPY_FUNCTION_ENTRY,      CatalogType::TYPE_ENTRY,
+	    CatalogType::COLLATION_ENTRY,       CatalogType::COORDINATE_SYSTEM_ENTRY};
+	auto statement_context = FindStatementContext();
+	if (!statement_context || statement_context->db.get() != &volume.GetDatabase() ||
+	    ReplayManager::GetReplayedDatabase() || std::count(BUILT_IN_TYPES.begin(), BUILT_IN_TYPES.end(), type) == 0) {
+		return CatalogLookupBehavior::STANDARD;
+	}
+	auto &context = *statement_context;
+	auto is_used = context.ActiveTransaction().TryGetTransaction(volume) ||
+	               (IsReader(volume) && !HasSelectedOtherDatabase(context, volume));
+	auto source = is_used ? nullptr : FindEntrySource(context, volume);
+	if (!source) {
+		return CatalogLookupBehavior::STANDARD;
+	}
+	auto names = ListEntryNames(*source, type);
+	return names.empty() || !MayShadowEntry(context, volume, type, names) ? CatalogLookupBehavior::LOWER_PRIORITY
+	                                                                      : CatalogLookupBehavior::STANDARD;
+}
+
+bool MayHaveSchema(ClientContext &context, AttachedDatabase &volume, const Identifier &name) {
+	auto source = FindEntrySource(context, volume);
+	return !source || DefaultSchemaGenerator::IsDefaultSchema(name) ||
+	       source->GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet().GetHeadEntry(name);
+}
+
+bool IsScanForHint() {
+	return IsInsideFunction("_ZN6duckdb7Catalog27CreateMissingEntryException");
+}
+
+} // namespace pailfs

@@ -1,0 +1,29 @@
+// Keeps the lookup of a name from starting a transaction in a volume that the statement does not use. That transaction
+// would wait for the volume's store, fail with its writer, and block its checkpoints.
+//
+// DuckDB searches the default database for each built-in function, and for a schema with the name of each database that
+// qualifies a name. It searches all databases for the hint in the error of a missing name.
+//
+// Invariant: a volume is only skipped if it cannot have the name. A reader decides that by its newest replica, without
+// a poll, so it does so for functions only while the connection or the statement has selected another database.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/catalog/catalog.hpp"
+
+namespace pailfs {
+
+// Qualifies the database in each `USE` of `instance`.
+void RegisterUnusedVolumes(DatabaseInstance &instance);
+
+// Implements `Catalog::CatalogTypeLookupRule`. Searches `volume` last if no later catalog has the name of one of its
+// entries of `type`.
+CatalogLookupBehavior ChooseLookupRule(AttachedDatabase &volume, CatalogType type);
+
+// Returns false only if the transaction of `context` would find no schema `name` in `volume`.
+bool MayHaveSchema(ClientContext &context, AttachedDatabase &volume, const Identifier &name);
+
+// Whether the calling `Catalog::ScanSchemas` collects the candidates for the hint in the error of a missing name.
+bool IsScanForHint();
+
+} // namespace pailfs
