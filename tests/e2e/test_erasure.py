@@ -2,7 +2,6 @@
 
 import os
 import random
-import subprocess
 import sys
 from pathlib import Path
 
@@ -77,7 +76,7 @@ def test_recipe_erases_the_file_the_history_and_the_cache(store, tmp_path):
     run_program(*SHELL, shell_source)
     assert find_erased_bytes(store, tmp_path / "after") == set()
     # The new volume is gone, so a repetition must not delete the only copy.
-    subprocess.run([*SHELL, shell_source], capture_output=True, check=False)
+    run_program(*SHELL, f"set +e\n{shell_source}")
 
     with pytest.raises(pailfs.MountError, match=f"cannot read version {old_version}"):
         pailfs.open_reader(URL, at_version=old_version)
