@@ -103,6 +103,14 @@ def test_path_option_as_a_setting_names_the_sqlalchemy_spelling(url, sql_writer,
         connection.execute("SET VARIABLE writer = 'true'")
 
 
+@pytest.mark.parametrize("value", [False, "false", "True"])
+def test_reuse_setting_in_the_connect_configuration(url, sql_writer, install_config, value):
+    expected = sql_writer.execute("FROM items").fetchall()
+    config = install_config | {"pailfs_reuse": value}
+    with duckdb.connect(f"pailfs:{url}", config=config) as connection:
+        assert connection.execute("FROM items").fetchall() == expected
+
+
 def test_interrupt_of_an_idle_connection_cancels_no_open(url, install_config):
     with duckdb.connect(f"pailfs:{url}-other?writer=true", config=install_config) as other:
         other.execute("SELECT 1").fetchall()

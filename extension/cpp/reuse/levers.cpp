@@ -47,10 +47,18 @@ void ValidateMemory(ClientContext &, SetScope scope, Value &value) {
 }
 
 // A value from the instance's initial configuration has not been cast or validated.
+bool ParseSwitch(const Value &value) {
+	auto is_enabled = value.DefaultTryCastAs(LogicalType::BOOLEAN);
+	if (!is_enabled) {
+		throw InvalidInputException("pailfs: %s must be true or false, not '%s'", REUSE_SETTING, value.ToString());
+	}
+	return is_enabled->IsNull() || BooleanValue::Get(*is_enabled);
+}
+
 template <class SCOPE>
 bool IsEnabledIn(SCOPE &scope, Lever lever) {
 	Value value;
-	if (scope.TryGetCurrentSetting(REUSE_SETTING, value) && !value.IsNull() && !value.GetValue<bool>()) {
+	if (scope.TryGetCurrentSetting(REUSE_SETTING, value) && !ParseSwitch(value)) {
 		return false;
 	}
 	if (!scope.TryGetCurrentSetting(DISABLED_SETTING, value) ||
