@@ -58,7 +58,6 @@ part of the plan), and keeping a slot in the key if it is both hidden and visibl
 
 ## Not built
 
-- Noticing that a new attachment has the name of a column in a call such as `name.upper()`. The template keeps the old meaning until the next commit.
 - Plans with a materialized CTE, which includes `count(DISTINCT)` beside other aggregates, or with a correlated subquery's join. Statements that a client has prepared.
 - A pool of connections. Creating and closing one is 2.6% of the samples.
 - Parsing a text only once for all its literals: 2.5%.

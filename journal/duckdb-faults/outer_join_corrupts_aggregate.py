@@ -12,16 +12,18 @@ import sys
 
 PROGRAM = """
 import mmap, duckdb
-mappings = [mmap.mmap(-1, 5 << 30, mmap.MAP_PRIVATE, mmap.PROT_READ)]
 connection = duckdb.connect(config={"autoinstall_known_extensions": False})
 connection.execute('''
-    CREATE TABLE shops AS SELECT range % 9 AS shop, 'city ' || range % 4 AS city FROM range(11);
-    CREATE TABLE orders AS SELECT range % 10 AS shop, range % 7 AS amount FROM range(400000)''')
-query = '''SELECT city, count(*) {0}, sum(amount) {0} FROM orders LEFT JOIN shops USING (shop)
-    GROUP BY city ORDER BY city'''
+    CREATE TABLE shops AS SELECT range % 17 AS shop, 'c' || range % 3 AS city FROM range(21);
+    CREATE TABLE orders AS SELECT range % 18 AS shop, range % 7 AS amount FROM range(400000)''')
+query = '''SELECT city, count(*) {0}, sum(amount * shops.shop) {0}
+    FROM orders LEFT JOIN shops USING (shop) GROUP BY city ORDER BY city'''
 expected = connection.execute(query.format("FILTER (amount >= 0)")).fetchall()
-for _ in range(40):
+mappings = []
+for index in range(40):
+    # New threads then allocate beyond this mapping.
     mappings.append(mmap.mmap(-1, 5 << 30, mmap.MAP_PRIVATE, mmap.PROT_READ))
+    connection.execute(f"SET threads = {3 + index % 2 * 5}")
     if connection.execute(query.format("")).fetchall() != expected:
         raise SystemExit(77)
 """

@@ -43,6 +43,7 @@ def advance_reader(reader):
 def find_changed_tables(reader, after_version):
     advance_reader(reader)
     change = reader.wait_for_change(after_version, timeout=0)
+    assert change is None or change.tables is not None
     return change and change.tables
 
 
@@ -114,6 +115,24 @@ def test_new_reader_knows_the_versions_before_its_checkpoint(tables_writer, open
     reader = open_reader()
     assert find_changed_tables(reader, version) == {"main.first"}
     assert find_changed_tables(reader, 0) == ALL_TABLES
+
+
+def test_reader_names_no_table_after_a_version_inside_a_gap(
+    url, tables_writer, open_writer, open_reader
+):
+    """No version that either reader has opened has the table `later`."""
+    pailfs.snapshot(url, "earlier")
+    earlier_reader = open_reader()
+    advance_reader(earlier_reader)
+    with skip_versions(earlier_reader):
+        version = tables_writer.execute("CREATE TABLE later AS SELECT 1").version
+        pailfs.restore(url, "earlier", fence_writer=True)
+        open_writer().execute("DELETE FROM second").close()
+    for reader in [earlier_reader, open_reader()]:
+        expected = pailfs.Change(advance_reader(reader), None, has_definition_change=True)
+        assert reader.wait_for_change(version, timeout=0) == expected
+        query = f"SELECT pailfs_wait_for_change('pailfs', {version}).tables IS NULL"
+        assert reader.execute(query).fetchall() == [(True,)]
 
 
 def test_takeover_reports_the_commits_of_both_writers(tables_writer, open_writer, open_reader):

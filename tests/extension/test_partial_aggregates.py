@@ -329,6 +329,77 @@ def test_partials_above_the_budget_are_not_recorded_in_part(reader, writer):
     assert get_counters(reader)["bytes"] <= 1_000_000
 
 
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_scan_that_a_limit_has_stopped_records_nothing(reader, writer, thread_count):
+    """The LIMIT stops at the first rows above the budget. The NULLs make the partials pay off."""
+    reader.execute(f"SET pailfs_reuse_memory = '1MB'; SET threads = {thread_count}")
+    query = "SELECT if(id < 400000, NULL, md5(id::VARCHAR)) FROM sales GROUP BY ALL"
+    for _ in range(3):
+        assert len(set(reader.execute(f"{query} LIMIT 10").fetchall())) == 10
+    assert get_counters(reader)["miss_count"] > 0
+    assert get_counters(reader)["bytes"] < 1000
+    assert reader.sql(query).to_arrow_table().num_rows == ROW_COUNT - 400_000 + 1
+
+
+def test_join_that_stops_on_an_empty_input_keeps_the_query_admitted(reader, writer):
+    query = TOTALS + " WHERE shop IN (SELECT shop FROM shops WHERE city LIKE '%{}')"
+    record_partials(reader, writer, query.format(1))
+    for _ in range(6):
+        compare_answer(reader, writer, query.format(9))
+    assert compare_answer(reader, writer, query.format(1))[0] > 0
+
+
+@pytest.mark.parametrize(
+    ("setting", "values", "group"),
+    [
+        ("TimeZone", ["UTC", "Asia/Tokyo"], "day(to_timestamp(time))"),
+        ("default_order", ["asc", "desc"], "list_sort([shop, 7])[1]"),
+    ],
+)
+def test_global_setting_can_change_between_the_binding_and_the_scan(
+    reader, writer, setting, values, group
+):
+    pending_values = []
+
+    def change_setting():
+        while pending_values:
+            other_connection.execute(f"SET GLOBAL {setting} = '{pending_values.pop()}'")
+        return 0
+
+    other_connection = reader.cursor()
+    for connection in [reader, writer]:
+        connection.create_function("get_start", change_setting, [], "BIGINT", side_effects=True)
+    query = f"""SELECT {group}, count(*) FROM sales WHERE id >= (SELECT get_start())
+        GROUP BY 1 ORDER BY 1"""
+    reader.execute(f"SET GLOBAL {setting} = '{values[0]}'").execute(query).fetchall()
+    pending_values.append(values[1])
+    reader.execute(query).fetchall()
+    writer.execute(f"SET GLOBAL {setting} = '{values[1]}'")
+    record_partials(reader, writer, query)
+
+
+def test_expression_gets_no_row_that_a_join_above_the_aggregate_skips(reader, writer):
+    # The deleted row keeps the statistics from bounding `shop` before the execution.
+    writer.execute("""CREATE TABLE open_shops (shop) AS VALUES (0), (1), (2), (19);
+        DELETE FROM open_shops WHERE shop = 19""")
+    query = """SELECT shop, total FROM open_shops JOIN (SELECT shop, {} AS total
+        FROM sales GROUP BY shop) USING (shop) ORDER BY shop"""
+    for total in ["sum(if(shop < 3, '1', 'closed')::INTEGER)", "sum((shop * 50)::TINYINT)"] * 3:
+        compare_answer(reader, writer, query.format(total))
+    record_partials(reader, writer, query.format("sum(amount)"))
+
+
+def test_exported_plan_has_no_partial_aggregate(reader, writer):
+    query = "SELECT shop, sum(amount) FROM sales GROUP BY shop ORDER BY shop"
+    record_partials(reader, writer, query)
+    assert "GROUP BY" in fetch_row(reader, f"EXPLAIN (SQL) {query}")[-1]
+    # DuckDB evaluates the first call in its optimizer, and the second in the execution.
+    for argument in [f"'{query}'", f"'{query}' || repeat(' ', shop)"]:
+        call = f"json_serialize_plan({argument}, optimize := true)::JSON ->> 'error_message'"
+        assert reader.execute(f"SELECT DISTINCT {call} FROM shops").fetchall() == [(None,)]
+    assert compare_answer(reader, writer, query)[0] > 0
+
+
 def test_query_with_many_groups_returns_to_the_stock_plan(reader, writer):
     query = """SELECT count(*), sum(total)
         FROM (SELECT id // 2, sum(amount) AS total FROM sales GROUP BY ALL)"""

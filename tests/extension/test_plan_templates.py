@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import date, datetime
@@ -284,6 +285,67 @@ def test_attachment_with_the_name_of_a_schema_makes_it_ambiguous(pair):
     pair.reader.execute("ATTACH ':memory:' AS sales")
     with pytest.raises(duckdb.BinderException, match="Ambiguous"):
         pair.reader.execute("FROM sales.orders")
+
+
+@pytest.mark.parametrize(
+    ("definition", "query"),
+    [
+        ("SELECT 1", "SELECT name.upper() FROM tenants WHERE tenant = 1"),
+        ("SELECT 1", "FROM (SELECT (SELECT name.upper() FROM tenants WHERE tenant = 1))"),
+        ("CREATE VIEW names AS SELECT name.upper() FROM tenants WHERE tenant = 1", "FROM names"),
+        (
+            "CREATE MACRO list_names() AS TABLE SELECT name.upper() FROM tenants WHERE tenant = 1",
+            "FROM list_names()",
+        ),
+    ],
+    ids=["statement", "subquery", "view", "macro"],
+)
+def test_attachment_with_the_name_of_a_column_takes_its_method_calls(pair, definition, query):
+    pair.commit_change(definition)
+    pair.create_template(query)
+    pair.execute_on_both("ATTACH ':memory:' AS name; CREATE MACRO name.upper() AS 'macro'")
+    assert fetch_row(pair.reader, query) == ("macro",)
+    pair.execute_on_both("DETACH name")
+    pair.create_template(query)
+
+
+@pytest.mark.parametrize(
+    ("setting", "values", "expression"),
+    [
+        ("default_null_order", ["nulls_first", "nulls_last"], "rank() OVER (ORDER BY parent)"),
+        ("default_order", ["desc", "asc"], "rank() OVER (ORDER BY tenant)"),
+        ("TimeZone", ["Asia/Tokyo", "UTC"], "hour(to_timestamp(tenant))"),
+        ("integer_division", ["true", "false"], "tenant / 2"),
+    ],
+)
+def test_global_setting_can_change_during_planning(pair, setting, values, expression):
+    statements = [f"SET GLOBAL {setting} = '{value}'" for value in values]
+    # Each shape is planned once, so many of them make a change in one of those intervals likely.
+    queries = [
+        f"""SELECT {expression} AS {"".join(letters)}_value FROM tenants WHERE tenant IN (3, 4)
+            QUALIFY row_number() OVER (ORDER BY tenant ASC) = 1"""
+        for letters in itertools.product("abcdef", repeat=2)
+    ]
+    is_finished = threading.Event()
+
+    def change_setting_repeatedly(connection):
+        while not is_finished.is_set():
+            connection.execute("; ".join(statements * 10))
+
+    with ThreadPoolExecutor() as executor:
+        changes = executor.submit(change_setting_repeatedly, pair.reader.cursor())
+        try:
+            for query in queries:
+                for _ in range(REPEAT_COUNT):
+                    pair.reader.execute(query).fetchall()
+        finally:
+            is_finished.set()
+        changes.result()
+    for statement in statements:
+        pair.execute_on_both(statement)
+        for query in queries:
+            assert fetch_row(pair.reader, query) == fetch_row(pair.writer, query), statement
+    pair.create_template(queries[0])
 
 
 def test_macro_or_type_outside_the_search_path_prevents_reuse(pair):
