@@ -26,7 +26,8 @@ A reader answers `min_version` without a request if its version is high enough. 
 A poll for each such request would close it, at the price of a round trip in every dashboard query. Instead the takeover marks the files, and the follower waits out the freshness bound before it publishes.
 Once the first copy is visible, every reader outside an outage has seen the mark, or must poll. The wait applies only with `--replace`, to unrelated files whose numbers overlap the source's.
 
-In the first poll interval after the takeover, a reader can still accept such a number, as it did before the follower started.
+In the first poll interval after the takeover, a reader can still accept such a number, as it did before the follower started. So can a reader that an outage cuts off throughout.
+The model `series` finds a wrong answer without the mark, without the wait, and without the id.
 
 ## Wrong guesses
 

@@ -21,6 +21,7 @@
 //! | [`deletion`] | A deletion harms neither a new writer nor the next volume | Atomic conditional PUT |
 //! | [`replication`] | A follower harms no commit of its replica, or of the volume that succeeds it | `commit`, `lease` |
 //! | [`lag`] | The staleness of a replica includes its lag | Equal rates of two clocks |
+//! | [`series`] | Files that a follower has replaced meet no version of its source | Equal rates of two clocks, no outage |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
@@ -43,6 +44,7 @@ pub mod repair;
 pub mod replication;
 pub mod reset;
 pub mod rollback;
+pub mod series;
 pub mod standby;
 pub mod sweep;
 

@@ -5,6 +5,7 @@ use pailfs_model::replication::{
     Mutation, NO_FOREIGN_VERSION, REPLICA_HAS_NO_WRITER, REPLICA_IS_INTACT, REPLICA_ONLY_ADVANCES,
     ReplicationModel, SUCCESSOR_IS_INTACT,
 };
+use pailfs_model::series::{self, NO_REPLACED_ANSWER, SeriesModel};
 use pailfs_model::{assert_correct, assert_violated};
 
 #[test]
@@ -40,5 +41,18 @@ fn each_mutation_of_the_lag_is_caught() {
         [RecordIsUnconditional, PutIsAssumedPrompt, VersionNotCompared, RecordConfirmsItself]
     {
         assert_violated(LagModel { mutation: Some(mutation) }, CONFIRMATION_IS_TRUE);
+    }
+}
+
+#[test]
+fn series_is_correct() {
+    println!("{} states", assert_correct(SeriesModel { mutation: None }, 2));
+}
+
+#[test]
+fn each_mutation_of_the_series_is_caught() {
+    use series::Mutation::*;
+    for mutation in [MarkIgnored, FollowerDoesNotWait, SeriesNotCompared] {
+        assert_violated(SeriesModel { mutation: Some(mutation) }, NO_REPLACED_ANSWER);
     }
 }
