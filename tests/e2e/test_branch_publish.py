@@ -1,5 +1,8 @@
 """Publishing a branch is a fast-forward in one version, which the parent's readers follow."""
 
+import re
+from pathlib import Path
+
 import pytest
 
 import pailfs
@@ -191,3 +194,59 @@ def test_commit_during_a_publish_is_kept(store, url, branch_url, cleanup, tmp_pa
     rule.release_requests()
     assert "the parent has changed" in publication.communicate()[1]
     assert export_database(url, tmp_path) == expected
+
+
+def test_publish_accepts_a_parent_after_many_writers_without_a_commit(
+    store, url, branch_url, writer, open_writer
+):
+    store.set_network(latency_ms=(0, 0))
+    pailfs.create_branch(url, branch_url)
+    # Its checkpoint is the parent's last sync.
+    writer.close()
+    with pailfs.open_writer(branch_url) as branch_writer:
+        branch_writer.execute("INSERT INTO items VALUES (1)")
+    for _ in range(17):
+        open_writer().close()
+    pailfs.publish_branch(branch_url)
+    assert count_rows(open_writer()) == 2
+
+
+def test_branch_meets_its_parent_version_after_many_publishes(store, url, branch_url, writer):
+    store.set_network(latency_ms=(0, 0))
+    pailfs.create_branch(url, branch_url)
+    versions = [writer.version]
+    for index in range(1, 17):
+        load_url = store.get_url(f"load-{index}")
+        pailfs.create_branch(branch_url, load_url)
+        with pailfs.open_writer(load_url) as load_writer:
+            load_writer.execute(f"INSERT INTO items VALUES ({index})")
+            versions.append(load_writer.version)
+        pailfs.publish_branch(load_url)
+    with pailfs.open_reader(branch_url) as reader:
+        for version in versions[:1] + versions[-14:]:
+            assert count_rows(reader, min_version=version) == 17
+
+
+def test_manual_example_keeps_the_branch_after_a_failed_audit(url, branch_url):
+    with pailfs.open_writer(url) as writer:
+        writer.execute("CREATE TABLE shipments AS SELECT 'Oslo' AS destination, -1.0 AS weight")
+    manual = (Path(__file__).parents[2] / "docs/branches.md").read_text()
+    example = re.search(r"```python\n(.*?)```", manual, re.DOTALL)[1]
+    example = example.replace("s3://bucket/shipments-staging", branch_url)
+    with pytest.raises(ValueError, match="1 rows have failed the audit"):
+        exec(example.replace("s3://bucket/shipments", url), {})
+    with pailfs.open_reader(branch_url) as reader:
+        assert count_rows(reader, "shipments") == 2
+
+
+def test_publish_replaces_an_object_that_the_parent_has_lost(store, url, branch_url, tmp_path):
+    original = import_generated_file(url, tmp_path, 8)
+    run_successfully("copy", url, store.get_url("backup"))
+    run_successfully("branch", "create", url, branch_url)
+    for key in store.list_objects(f"{url.rpartition('/')[2]}/logs/"):
+        store.delete_object(key)
+    (path := tmp_path / "x.duckdb").write_bytes(original)
+    run_successfully("import", path, branch_url, "--replace")
+    run_successfully("branch", "publish", branch_url)
+    assert export_database(url, tmp_path) == original
+    assert "was damaged" in run_expecting_error("copy", url, store.get_url("backup"))

@@ -1,14 +1,16 @@
 """`pailfs promote`, and the way back to the first region."""
 
+import json
 import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from textwrap import dedent
 
-from e2e.commands import run_expecting_error
+from e2e.commands import run_expecting_error, run_successfully
 from e2e.replication import assert_refusal, insert_row
 from e2e.support import count_rows, wait_for_requests
+from testkit.mount import run_pailfs
 
 
 def fail_over(regions, writer):
@@ -176,6 +178,52 @@ def test_way_back_keeps_a_commit_that_the_source_has_lost_by_damage(regions, wri
     assert count_rows(regions.open_reader("east"), "orders") == 300000
     options = re.search(r"--replace --discard-version \d+", message)[0].split()
     regions.start_follower(*options, **reverse).wait_for_version(regions.get_status()["version"])
+
+
+def test_backup_keeps_a_commit_that_the_way_back_has_replaced_while_damaged(
+    regions, writer, store, url
+):
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    regions.promote_replica()
+    intact_keys = set(store.list_objects("volume/logs/"))
+    writer.execute("CREATE TABLE orders AS SELECT hash(range) FROM range(300000)")
+    writer.close()
+    run_successfully("copy", url, store.get_url("backup"))
+    for key in set(store.list_objects("volume/logs/")) - intact_keys:
+        store.delete_object(key)
+    switch_to(regions, regions.start_follower("--replace", source="west", target="east"), "east")
+    assert "was damaged" in run_expecting_error("copy", url, store.get_url("backup"))
+
+
+def test_volume_meets_its_own_versions_after_an_aborted_way_back(regions, writer):
+    version = writer.version
+    writer.close()
+    switch_to(regions, regions.start_follower(), "west")
+    west_writer = regions.open_writer()
+    west_writer.execute("CREATE TABLE orders AS SELECT hash(range) FROM range(300000)")
+    filters = {"client": "follower", "method": "GET", "key_contains": "logs/"}
+    with regions.stores["west"].add_rule("pause", **filters) as rule:
+        follower = regions.start_follower(source="west", target="east")
+        rule.wait_until_triggered()
+        follower.kill()
+    assert regions.promote_replica("east")["kept_version"] is None
+    reader = regions.open_reader("east")
+    assert count_rows(reader, min_version=version) == 1
+    assert_refusal(reader, west_writer.version)
+
+
+def test_promotion_names_the_objects_that_the_replica_has_lost(regions, writer):
+    writer.execute("CREATE TABLE orders AS SELECT hash(range) FROM range(300000)")
+    follower, west = regions.start_follower(), regions.stores["west"]
+    follower.wait_for_version(writer.version)
+    follower.stop()
+    assert regions.promote_replica()["damaged_objects"] == []
+    key = max(west.list_objects("volume/logs/"), key=lambda key: len(west.get_object(key)))
+    west.delete_object(key)
+    result = regions.run_command("promote", "--json", run=run_pailfs)
+    assert result.returncode == 0 and "is damaged" in result.stderr
+    assert json.loads(result.stdout)["damaged_objects"] == [key.removeprefix("volume/")]
 
 
 def test_standby_opens_after_an_undone_drill(regions, writer):

@@ -9,8 +9,9 @@ use std::time::Duration;
 use common::MemoryBackend;
 use pailfs_engine::{Error, Options, Version, Volume, Writer};
 use pailfs_vfs::WritableDirectory;
-use pailfs_vfs::transfer::{FollowOptions, Follower};
+use pailfs_vfs::transfer::{FollowOptions, Follower, PromotionReport};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Default)]
 struct Regions {
@@ -106,6 +107,47 @@ async fn rolled_back_source_is_refused_after_any_number_of_writers() {
 async fn original_source_is_accepted_after_any_number_of_writers() {
     for writer_count in [16, 17, 256, 257, 600] {
         Box::pin(restart_follower(false, writer_count)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_follower_replaces_an_object_that_the_replica_has_lost() {
+    let regions = Regions::default();
+    let directory = WritableDirectory::open(&regions.connect_source()).await.unwrap();
+    let file = directory.create_file("data").unwrap();
+    let content =
+        Vec::from_iter((0..500_000_u64).flat_map(|n| xxh3_64(&n.to_le_bytes()).to_le_bytes()));
+    file.write_at(0, content.into()).await.unwrap();
+    file.sync().await.unwrap();
+    let version = directory.get_writer().get_snapshot().get_manifest().sync_version;
+    let count_damaged_objects = async || {
+        let volume = regions.target.connect_with_options(Options::default());
+        PromotionReport::find_damaged_keys(&volume).await.unwrap().len()
+    };
+    let delete_logs = async |follower: &Follower| {
+        wait_for_version(follower, version).await;
+        regions.target.objects.lock().retain(|key, _| !key.starts_with("logs/"));
+        assert_ne!(count_damaged_objects().await, 0);
+        sleep(Duration::from_secs(70)).await;
+        assert_eq!(count_damaged_objects().await, 0);
+        version
+    };
+    Box::pin(regions.follow_source(delete_logs)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn author_of_the_last_sync_is_known_after_any_number_of_writers() {
+    let regions = Regions::default();
+    regions.open_idle_writers(1).await;
+    let find_author =
+        async || regions.connect_source().read_manifest().await.unwrap().0.find_author();
+    for name in ["first", "second"] {
+        regions.commit_file(name).await;
+        let author_id = regions.connect_source().read_manifest().await.unwrap().0.writer_id;
+        for writer_count in [15, 1, 1, 300] {
+            regions.open_idle_writers(writer_count).await;
+            assert_eq!(find_author().await, (author_id, true));
+        }
     }
 }
 

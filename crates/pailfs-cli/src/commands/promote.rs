@@ -47,7 +47,22 @@ pub async fn run_promote(Arguments { url, json }: Arguments) -> Result<()> {
     let volume = connect_with_options(&url, None, options).await?;
     let report = promote_replica(&volume).await.with_context(|| format!("cannot promote {url}"))?;
     if !json {
-        return print_text(describe_promotion(&url, &report));
+        print_text(describe_promotion(&url, &report))?;
+    }
+    let damaged_keys = PromotionReport::find_damaged_keys(&volume).await;
+    match damaged_keys.as_deref() {
+        Ok([]) => {}
+        Ok(keys @ [key, ..]) => tracing::warn!(
+            "{url} is damaged: {} of its objects, such as {key}, are missing or incomplete, and queries \
+             that need them will fail; keep the source, and run `pailfs repair {url}`",
+            keys.len()
+        ),
+        Err(error) => tracing::warn!(
+            "cannot list the objects of {url}, so run `pailfs verify {url}`: {error}"
+        ),
+    }
+    if !json {
+        return Ok(());
     }
     let Replication { source_url, commit, promotion_version, .. } = &report.replication;
     print_text(format_json(&json!({
@@ -55,6 +70,7 @@ pub async fn run_promote(Arguments { url, json }: Arguments) -> Result<()> {
         "source_url": source_url,
         "kept_version": commit.as_ref().map(|commit| commit.version),
         "last_source_version": report.last_source_version,
+        "damaged_objects": damaged_keys.ok(),
         "unfenced_writer_host": commit.as_ref().map(|commit| &commit.writer_host),
     })))
 }

@@ -45,6 +45,10 @@ pub struct Manifest {
     /// The writers before those. Only format 3 has them.
     #[serde(skip)]
     pub older_writers: Option<OlderWriters>,
+    /// The writer of the last sync, once `previous_writers` no longer shows it. It is valid only while its
+    /// `last_version` is `sync_version`.
+    #[serde(skip)]
+    pub sync_author: Option<WriterRecord>,
     /// The file layer's namespace. The engine does not interpret it.
     pub metadata: Bytes,
     /// Where each chunk is stored.
@@ -232,7 +236,29 @@ impl Manifest {
                 next.older_writers.get_or_insert_default().add_writer(writer, successor);
             }
         }
-        Self { epoch: Epoch(self.epoch.0 + 1), writer_id, writer_host: writer_host.into(), ..next }
+        let (epoch, writer_host) = (Epoch(self.epoch.0 + 1), writer_host.into());
+        let mut next = Self { epoch, writer_id, writer_host, sync_author: None, ..next };
+        if let ((writer_id, true), (_, false)) = (self.find_sync_author(), next.find_sync_author())
+        {
+            next.sync_author = Some(WriterRecord { writer_id, last_version: self.sync_version });
+        }
+        next
+    }
+
+    /// Returns the writer of this volume's last sync, and whether it is exact. If that writer is no longer
+    /// recorded, the result is the oldest one that is.
+    pub fn find_sync_author(&self) -> (WriterId, bool) {
+        if let Some(author) =
+            self.sync_author.filter(|author| author.last_version == self.sync_version)
+        {
+            return (author.writer_id, true);
+        }
+        // A writer that has opened and not synced yet is not the author of these files.
+        let writers = &self.previous_writers;
+        let author = writers.iter().find(|writer| writer.last_version >= self.sync_version);
+        let is_exact = self.epoch.0 <= writers.len() as u64 + 1
+            || writers.iter().any(|writer| writer.last_version < self.sync_version);
+        (author.map_or(self.writer_id, |writer| writer.writer_id), is_exact)
     }
 
     /// Returns the last version of the replaced writer `writer_id`, if it is still recorded.

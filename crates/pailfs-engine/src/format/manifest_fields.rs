@@ -61,6 +61,8 @@ struct ManifestFields {
     first_version: Option<u64>,
     #[prost(message, optional, tag = "52")]
     older_writers: Option<OlderWriters>,
+    #[prost(message, optional, tag = "53")]
+    sync_author: Option<WriterFields>,
 }
 
 #[derive(Message)]
@@ -69,6 +71,18 @@ struct WriterFields {
     writer_id: u64,
     #[prost(uint64, tag = "2")]
     last_version: u64,
+}
+
+impl From<&WriterRecord> for WriterFields {
+    fn from(record: &WriterRecord) -> Self {
+        Self { writer_id: record.writer_id.0, last_version: record.last_version.0 }
+    }
+}
+
+impl From<&WriterFields> for WriterRecord {
+    fn from(fields: &WriterFields) -> Self {
+        Self { writer_id: WriterId(fields.writer_id), last_version: Version(fields.last_version) }
+    }
 }
 
 #[derive(Message)]
@@ -144,10 +158,7 @@ impl From<SettingsFields> for Settings {
 }
 
 pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
-    let previous_writers = manifest.previous_writers.iter().map(|record| WriterFields {
-        writer_id: record.writer_id.0,
-        last_version: record.last_version.0,
-    });
+    let previous_writers = manifest.previous_writers.iter().map(WriterFields::from);
     let inline_objects = manifest.inline_objects.iter().map(|(object_id, body)| {
         InlineObjectFields { object_id: encode_value(object_id), body: body.clone() }
     });
@@ -171,6 +182,7 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
         journal: manifest.journal.clone(),
         replication: manifest.replication.clone(),
         older_writers: manifest.older_writers.clone(),
+        sync_author: manifest.sync_author.as_ref().map(WriterFields::from),
         first_version: manifest.first_version.map(|version| version.0),
     };
     fields
@@ -187,10 +199,7 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
     fields.settings.features.reader.retain(|name| name != REPLICA_FEATURE);
     // A feature can change the encoding of the indexes, which is then no damage.
     fields.settings.features.check_role(FeatureRole::Reader)?;
-    let previous_writers = fields.previous_writers.iter().map(|record| WriterRecord {
-        writer_id: WriterId(record.writer_id),
-        last_version: Version(record.last_version),
-    });
+    let previous_writers = fields.previous_writers.iter().map(WriterRecord::from);
     let decode_inline_object =
         |object: InlineObjectFields| Ok((decode_value(key, &object.object_id)?, object.body));
     let inline_objects = fields.inline_objects.into_iter().map(decode_inline_object);
@@ -214,6 +223,7 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
         journal: fields.journal,
         replication: fields.replication,
         older_writers: fields.older_writers,
+        sync_author: fields.sync_author.as_ref().map(WriterRecord::from),
         first_version: fields.first_version.map(Version),
     })
 }

@@ -145,18 +145,21 @@ impl Manifest {
             .is_some_and(|state| state.commit.is_none() || state.is_replacing_series)
     }
 
-    /// Returns the writer of the last sync, which is the source's in a replica, and whether it is
-    /// exact. If that writer is no longer recorded, the result is the oldest one that is.
+    /// Like [`Self::find_sync_author`], but returns the source's writer in a replica.
     pub fn find_author(&self) -> (WriterId, bool) {
-        if let Some(commit) = self.get_source_commit() {
-            return (WriterId(commit.author_id), commit.is_author_exact);
+        match self.get_source_commit() {
+            Some(commit) => (WriterId(commit.author_id), commit.is_author_exact),
+            None => self.find_sync_author(),
         }
-        // A writer that has opened and not synced yet is not the author of these files.
-        let writers = &self.previous_writers;
-        let author = writers.iter().find(|writer| writer.last_version >= self.sync_version);
-        let is_exact = self.epoch.0 <= writers.len() as u64 + 1
-            || writers.iter().any(|writer| writer.last_version < self.sync_version);
-        (author.map_or(self.writer_id, |writer| writer.writer_id), is_exact)
+    }
+
+    /// Whether `commit`, which a follower has read in this volume, is still its last sync.
+    pub fn is_last_sync(&self, commit: &SourceCommit) -> bool {
+        // The origin changes once the sync's writer has left `previous_writers`.
+        commit.version == self.sync_version.0
+            && (commit.origin == self.format_origin()
+                || commit.is_author_exact
+                    && self.find_sync_author() == (WriterId(commit.author_id), true))
     }
 
     /// Whether `version` can be one that the first follower has skipped at its takeover. Those numbers

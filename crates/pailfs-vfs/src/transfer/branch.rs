@@ -7,14 +7,16 @@
 //! - A publish replaces only the files at which the branch has started, a checkpoint of exactly their
 //!   commits, or an earlier version that the same branch has published.
 //!   That check is atomic with the takeover of the parent.
-//! - It copies the chunks that differ, and commits once. The branch's index must not be installed: it
+//! - It copies the chunks that differ or whose object the parent has lost, and commits once. The branch's index must not be installed: it
 //!   can refer to objects that the parent has retired, and that only the pin protects.
 
 use std::sync::Arc;
 
 use pailfs_duckdb::changes::is_checkpoint_of_version;
 use pailfs_duckdb::file_names::{WAL_SUFFIX, is_wal_name};
-use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_branch_start, get_series_range};
+use pailfs_duckdb::version_series::{
+    SERIES_LENGTH, choose_branch_start, get_series_range, is_same_series,
+};
 use pailfs_duckdb::wal::is_wal_checkpointed;
 use pailfs_engine::format::{Base, Format, Manifest, decode_value, encode_value};
 use pailfs_engine::{
@@ -74,9 +76,7 @@ async fn has_only_checkpoint_of(
     let (Some((_, database)), None) = (files.next(), files.next()) else { return Ok(false) };
     let headers = snapshot.read_chunks(&[database.get_chunk_key(0)]).await?.concat();
     // A restore or an import can install any checkpoint, but is another writer than the checkpoint's.
-    let Manifest { previous_writers, sync_version, writer_id, .. } = snapshot.get_manifest();
-    let sync_writer = previous_writers.iter().find(|record| record.last_version >= *sync_version);
-    let sync_writer_id = sync_writer.map_or(*writer_id, |record| record.writer_id);
+    let (sync_writer_id, _) = snapshot.get_manifest().find_sync_author();
     Ok(is_checkpoint_of_version(&headers, sync_writer_id.0, version))
 }
 
@@ -99,6 +99,18 @@ async fn has_obsolete_wal(snapshot: &Snapshot, files: &Namespace) -> Result<bool
     }
     let chunks = snapshot.read_chunks(&[header_key, wal.get_chunk_key(0)]).await?;
     Ok(wal.size > 0 && is_wal_checkpointed(&chunks[0], &chunks[1]))
+}
+
+/// Moves the versions from which `parent` descends before those of earlier published branches, since the
+/// next branch drops the end of a full list. The first of `source_versions` is the published branch's.
+fn move_ancestors_forward(source_versions: &mut [u64], parent: &Manifest) {
+    let followed = parent.replication.as_ref().and_then(|state| state.commit.as_ref());
+    let ancestors = parent.bases.iter().map(|base| base.sync_version);
+    let ancestors = Vec::from_iter(ancestors.chain(followed.map(|commit| commit.version)));
+    if let Some((_, earlier_versions)) = source_versions.split_first_mut() {
+        earlier_versions
+            .sort_by_key(|&version| !ancestors.iter().any(|&other| is_same_series(version, other)));
+    }
 }
 
 /// Creates the branch of `plan` with the files of `source`, and returns its first manifest. The reader
@@ -209,13 +221,18 @@ impl BranchPublication {
     pub async fn publish_files(&self, writer: &Writer, progress: &impl Progress) -> Result<u64> {
         writer.limit_compaction(0);
         writer.store_restore_point().await?;
-        let (branch, current) =
-            (self.snapshot.get_manifest(), ReplacedVersion::assume_intact(writer.get_snapshot()));
+        let branch = self.snapshot.get_manifest();
+        let current = ReplacedVersion::find_damage(writer.get_snapshot(), false).await?;
         let mut files = derive_namespace(branch)?;
         files.remove_source_series(current.snapshot.get_manifest().version.0);
+        move_ancestors_forward(&mut files.source_versions, current.snapshot.get_manifest());
         let source = RestoreSource::new(self.snapshot.clone())?;
         let mut replacement =
             Replacement::upload_changes(&source, &files, writer, &current, progress).await?;
+        if current.has_damaged_logs() && replacement.has_changed_files {
+            // The branch can have replaced the same damage by an earlier state.
+            current.record_lost_commits(Version(0)).await?;
+        }
         let published = Manifest { metadata: replacement.metadata, ..Manifest::default() };
         let published_branch_id = Some(branch.volume_id.0);
         replacement.metadata =

@@ -25,7 +25,10 @@ pub(super) fn refuse_replica_source(source: &Manifest) -> Result<()> {
 }
 
 /// Returns the commit that the promotion of `manifest` has kept, if that is a commit of `source`.
-fn find_kept_commit<'a>(manifest: &'a Manifest, source: &Manifest) -> Option<&'a SourceCommit> {
+pub(super) fn find_kept_commit<'a>(
+    manifest: &'a Manifest,
+    source: &Manifest,
+) -> Option<&'a SourceCommit> {
     let commit = manifest.replication.as_ref()?.commit.as_ref()?;
     (manifest.get_promotion_version().is_some() && commit.source_id == source.volume_id.0)
         .then_some(commit)
@@ -111,7 +114,7 @@ impl<'a> Admission<'a> {
             Some(_) => {
                 ("has replaced that version because it was damaged, and can lack".into(), true)
             }
-            None if kept.origin == target.format_origin() => return Ok(()),
+            None if target.is_last_sync(kept) => return Ok(()),
             None if self.options.may_replace && !is_promoted => return Ok(()),
             None => ("and lacks".into(), is_promoted),
         };

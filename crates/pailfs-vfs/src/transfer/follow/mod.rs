@@ -17,6 +17,7 @@
 
 mod admission;
 mod changes;
+mod damage;
 mod record;
 mod status;
 
@@ -28,13 +29,14 @@ use futures::future::join;
 use pailfs_duckdb::version_series::is_same_series;
 use pailfs_engine::format::{Manifest, Replication, SourceCommit};
 use pailfs_engine::{
-    Error, Head, Options, Reader, ReplicaTakeover, Result, Snapshot, Volume, Writer,
+    Error, Head, Options, Reader, ReplicaTakeover, Result, Snapshot, Version, Volume, Writer,
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use self::admission::{Admission, is_replacing_series, refuse_replica_source};
+use self::admission::{Admission, find_kept_commit, is_replacing_series, refuse_replica_source};
 use self::changes::publish_changes;
+use self::damage::DamageMonitor;
 use self::record::RecordWriter;
 use self::status::{FollowerProgress, Interruption};
 pub use self::status::{FollowerState, FollowerStatus};
@@ -103,6 +105,7 @@ pub struct Follower {
     options: Mutex<FollowOptions>,
     session: Mutex<Session>,
     progress: Mutex<FollowerProgress>,
+    damage: DamageMonitor,
 }
 
 impl Follower {
@@ -149,7 +152,14 @@ impl Follower {
     /// Sends no request. `target` must have a result of [`Follower::build_target_options`].
     pub fn new(source: Arc<Volume>, target: Arc<Volume>, options: FollowOptions) -> Self {
         let (session, progress) = (Mutex::default(), Mutex::default());
-        Self { source, target, options: Mutex::new(options), session, progress }
+        Self {
+            source,
+            target,
+            options: Mutex::new(options),
+            session,
+            progress,
+            damage: DamageMonitor::default(),
+        }
     }
 
     /// Returns the state and the lag. Sends no request.
@@ -221,6 +231,7 @@ impl Follower {
             error = records.writer.wait_for_failure() => Err(error),
             result = Box::pin(self.copy_syncs(&reader, &records.writer)) => result,
             result = self.poll_source(&reader) => result,
+            result = Box::pin(self.damage.check_periodically(&records.writer)) => result,
             result = records.store_periodically(&self.progress, &reader) => result,
         }
     }
@@ -303,6 +314,7 @@ impl Follower {
         let commit = commit.filter(|commit| commit.source_id == source.volume_id.0);
         let options = self.options.lock().clone();
         let FollowOptions { may_replace, verifies_target, .. } = options;
+        let is_damaged = self.damage.take_report();
         if commit.is_none() {
             // A restore can have replaced the source's version since the takeover.
             let admission = Admission::prepare(snapshot.clone(), &self.target, &options).await?;
@@ -316,14 +328,27 @@ impl Follower {
                 check_continuation(snapshot, commit, previous, target_id).await?;
             }
             let is_marked = target.get_manifest().is_replacing_series();
-            if commit.version == source.sync_version.0 && !may_replace && !is_marked {
+            if commit.version == source.sync_version.0 && !(may_replace || is_marked || is_damaged)
+            {
                 return Ok(());
             }
         }
-        let current = match commit.is_none() || may_replace {
+        let current = match commit.is_none() || may_replace || is_damaged {
             true => ReplacedVersion::find_damage(target, verifies_target).await?,
             false => ReplacedVersion::assume_intact(target),
         };
+        if may_replace
+            && current.has_damaged_logs()
+            && current.snapshot.get_manifest().is_awaiting_first_copy()
+        {
+            // A backup of the target can have the only intact copy of the commits that the source lacks.
+            let kept_commit = find_kept_commit(source, current.snapshot.get_manifest());
+            current
+                .record_lost_commits(Version(kept_commit.map_or(0, |kept| kept.version)))
+                .await?;
+        }
+        // The source's own changes omit the damaged chunks.
+        let previous = previous.filter(|_| !is_damaged);
         let previous = previous.filter(|previous| previous.check_lease().is_ok());
         let is_receipt_due = self.source.get_time() >= *receipt_due_at;
         if is_receipt_due {
