@@ -73,6 +73,11 @@ def export_files(url, output_directory, *options):
     return read_directory(output_directory)
 
 
+def select_newest_point(url):
+    """Returns the option that selects the newest restore point."""
+    return "--at=" + json.loads(run_successfully("history", url, "--json"))[-1]["time"]
+
+
 def generate_database_bytes(chunk_count, seed=0, chunk_bytes=CHUNK_BYTES):
     """Returns incompressible bytes that have the magic number of a DuckDB file."""
     content = bytearray(random.Random(seed).randbytes(HEADER_BYTES + chunk_count * chunk_bytes))

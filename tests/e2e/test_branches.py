@@ -1,6 +1,7 @@
 """A branch is an ordinary volume that shares its parent's objects, and pins them."""
 
 import json
+import subprocess
 
 import pytest
 
@@ -17,7 +18,7 @@ from e2e.commands import (
 )
 from e2e.replication import assert_refusal, insert_row
 from e2e.support import count_rows, read_bucket, wait_until
-from testkit.mount import run_pailfs
+from testkit.mount import get_pailfs_binary, run_pailfs
 from testkit.programs import get_last_format_2_binary
 
 
@@ -294,6 +295,16 @@ def test_deletion_of_the_parent_cancels_a_stalled_creation(
     import_generated_file(url, tmp_path, 2)
     assert list_branches(url) == {}
     run_successfully("branch", "create", url, branch_url)
+
+
+def test_declined_deletion_cancels_no_creation(store, url, branch_url, cleanup, tmp_path):
+    import_generated_file(url, tmp_path, 1)
+    creation, rule = start_paused_creation(store, cleanup, url, branch_url, "branch/manifest")
+    command = [get_pailfs_binary(), "delete", url]
+    result = subprocess.run(command, input="n\n", capture_output=True, text=True)
+    assert "was not confirmed" in result.stderr
+    rule.release_requests()
+    assert creation.wait() == 0, creation.stderr.read()
 
 
 def test_gc_releases_the_pin_of_an_interrupted_deletion(store, url, branch_url, tmp_path):

@@ -211,7 +211,8 @@ def test_lost_segment_never_selects_another_commit(
     wait_until(is_version_refused)
     message = run_expecting_error("restore", url, f"--at-version={lost_version}", "--fence-writer")
     assert ("segment of its journal is missing" if is_deleted else "commits/") in message
-    assert "no restore point" in run_expecting_error("restore", url, "--at", at, "--fence-writer")
+    message = run_expecting_error("restore", url, "--at", at, "--fence-writer")
+    assert ("no restore point" if is_deleted else "commits/") in message
     [version] = write_commits(mount, url, [b"last"])
     assert export_content(f"--at-version={version}") == b"last"
 

@@ -96,3 +96,15 @@ def test_variable_selects_the_format_of_a_new_volume(url, tmp_path, monkeypatch)
     assert get_status(url)["format"] == 2
     monkeypatch.setenv("PAILFS_NEW_VOLUME_FORMAT", "4")
     assert "PAILFS_NEW_VOLUME_FORMAT must be 2 or 3" in run_expecting_error("gc", url)
+
+
+@pytest.mark.format_2
+def test_upgrade_waits_for_an_older_reader_that_can_be_a_standby(start_mount, store, url):
+    write_file(start_mount("writer", writer=True).latest / "a", b"first")
+    older_reader = start_mount("older-reader", binary=PREVIOUS)
+    # Like a standby, this command asks the writer for heartbeats.
+    assert "running writer" in run_expecting_error("delete", url, "--yes")
+    message = run_expecting_error("upgrade", url)
+    assert f'or standby "{os.uname().nodename} pid {older_reader.pid}"' in message
+    older_reader.unmount()
+    run_successfully("upgrade", url)

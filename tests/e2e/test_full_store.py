@@ -11,6 +11,7 @@ from e2e.commands import (
     get_status,
     run_expecting_error,
     run_successfully,
+    select_newest_point,
 )
 from e2e.support import wait_until, write_file
 from testkit.aws_mocks import MockServer, build_s3_error, forward_request
@@ -62,7 +63,8 @@ def list_reader_leases(url):
 
 def test_full_store_is_exported_and_verified(full_url, tmp_path):
     assert export_files(full_url, tmp_path / "newest") == NEWEST_FILES
-    assert export_files(full_url, tmp_path / "point", "--at=now") == NEWEST_FILES
+    assert export_files(full_url, tmp_path / "now", "--at=now") == NEWEST_FILES
+    assert export_files(full_url, tmp_path / "point", select_newest_point(full_url)) == NEWEST_FILES
     assert "is intact" in run_successfully("verify", full_url)
 
 
@@ -135,6 +137,38 @@ def test_lower_retention_makes_room_for_itself(store, full_url, quota, tmp_path)
     assert store.get_usage().stored_bytes < quota.max_bytes
     assert run_successfully("retention", full_url).startswith("retention 0s")
     assert export_files(full_url, tmp_path / "out") == NEWEST_FILES
+
+
+@pytest.mark.parametrize("refused_key", ["history-summary", "manifest"])
+def test_lower_retention_makes_room_in_a_nearly_full_store(
+    store, full_url, quota, tmp_path, refused_key
+):
+    """The remaining space suffices for the probes, and not for `refused_key`."""
+    max_bytes, handle_request = quota.max_bytes, quota.handle
+    quota.max_bytes = math.inf
+
+    def refuse_large_objects(request):
+        is_large = request.method == "PUT" and request.path.endswith((refused_key, "manifest"))
+        is_refused = is_large and store.get_usage().stored_bytes > max_bytes
+        return QUOTA_ERROR if is_refused else handle_request(request)
+
+    quota.handle = refuse_large_objects
+    run_successfully("gc", full_url)
+    assert run_successfully("retention", full_url, "0s").startswith("retention 0s")
+    assert store.get_usage().stored_bytes < max_bytes
+    assert export_files(full_url, tmp_path / "out") == NEWEST_FILES
+
+
+def test_lower_retention_makes_room_for_a_writer_that_cannot_collect(
+    store, full_url, quota, start_mount
+):
+    """The remaining space suffices for the new settings."""
+    max_bytes, quota.max_bytes = quota.max_bytes, math.inf
+    start_mount("writer", writer=True, options=["--maintenance-interval=24h"])
+    wait_until(lambda: store.list_objects("volume/leases/"))
+    store.add_rule("pause", client="writer", method="PUT")
+    run_successfully("retention", full_url, "0s")
+    assert store.get_usage().stored_bytes < max_bytes
 
 
 def test_retention_that_frees_nothing_names_the_remedy(full_url):

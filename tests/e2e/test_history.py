@@ -17,6 +17,7 @@ from e2e.commands import (
     invert_byte,
     run_expecting_error,
     run_successfully,
+    select_newest_point,
 )
 from e2e.support import count_rows, read_bucket, wait_until, write_file
 from golden.upload import upload_golden_volume
@@ -81,7 +82,9 @@ def test_new_writer_stores_the_last_commit_of_a_crashed_one(url, start_mount, tm
     assert list_history(url) == []
     start_mount("successor", writer=True, options=["--maintenance-interval=24h"])
     wait_until(lambda: list_history(url))
-    assert export_files(url, tmp_path / "out", "--at=now") == {"x.bin": b"last commit"}
+    assert export_files(url, tmp_path / "out", select_newest_point(url)) == {
+        "x.bin": b"last commit"
+    }
 
 
 def test_commits_do_not_wait_for_a_restore_point(store, url, start_mount):

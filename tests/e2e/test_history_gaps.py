@@ -88,14 +88,16 @@ def test_rounded_time_is_not_the_time_of_a_point(url, point_time, start_second_w
     assert export_files(url, tmp_path / "out") == {"x.bin": b"first"}
 
 
-def test_age_is_refused_and_now_is_accepted(url, point_time, start_second_writer, tmp_path):
+def test_age_is_refused_and_now_is_the_newest_commit(
+    url, point_time, start_second_writer, tmp_path
+):
     _, rule = start_second_writer()
     assert "--allow-earlier" in run_expecting_error("restore", url, "--at=1ms")
     result = run_pailfs("restore", url, "--at=now", "--fence-writer")
     rule.release_requests()
     assert result.returncode == 0, result.stderr
-    assert " and now" in result.stderr
-    assert export_files(url, tmp_path / "out") == {"x.bin": b"first"}
+    assert "lacks" not in result.stderr
+    assert export_files(url, tmp_path / "out") == {"x.bin": b"second"}
 
 
 @pytest.mark.parametrize("commit_window", ["0s", "1h"])

@@ -8,6 +8,7 @@ from e2e.commands import (
     import_generated_file,
     run_expecting_error,
     run_successfully,
+    select_newest_point,
 )
 from e2e.support import wait_until, write_file
 from golden.upload import upload_golden_volume
@@ -68,7 +69,7 @@ def test_deleted_restore_point_stays_deleted(store, url, tmp_path, request_index
     for rule in rules:
         apply_request(rule)
     assert run_successfully("history", url) == ""
-    assert "has no restore point" in run_expecting_error("verify", url, "--at=now")
+    assert "has no restore point" in run_expecting_error("verify", url, "--at=1h")
     run_successfully("gc", url)
     assert store.list_objects("volume/history/") == {}
 
@@ -81,7 +82,7 @@ def test_idle_writer_replaces_its_deleted_restore_point(url, start_mount, tmp_pa
         wait_until(lambda: not run_successfully("history", url))
         run_successfully("retention", url, "24h")
         wait_until(lambda: run_successfully("history", url))
-    assert export_files(url, tmp_path / "out", "--at=now") == {"data": b"content"}
+    assert export_files(url, tmp_path / "out", select_newest_point(url)) == {"data": b"content"}
 
 
 @pytest.mark.without_history

@@ -363,3 +363,21 @@ def test_paths_expand_a_tilde_and_reject_a_url(url, source, tmp_path, monkeypatc
     run_successfully("import", f"~/{source.name}", url)
     run_successfully("export", url, "~/out")
     assert read_directory(tmp_path / "out") == {source.name: source.read_bytes()}
+
+
+def test_profile_variable_does_not_apply_to_a_directory(store, url, tmp_path, monkeypatch):
+    create_database(tmp_path / "x.duckdb", "CREATE TABLE items AS SELECT 1")
+    run_successfully("import", tmp_path / "x.duckdb", url)
+    variables = store.get_environment()
+    (tmp_path / "config").write_text(
+        f"[profile west]\nendpoint_url = {store.get_endpoint()}\nregion = us-east-1\n"
+        f"aws_access_key_id = {variables['AWS_ACCESS_KEY_ID']}\n"
+        f"aws_secret_access_key = {variables['AWS_SECRET_ACCESS_KEY']}\n"
+    )
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.setenv("PAILFS_PROFILE", "west")
+    run_successfully("copy", url, (tmp_path / "backup").as_uri())
+    # The WAL is applied in a temporary volume.
+    run_successfully("export", url, tmp_path / "out.duckdb")
+    with duckdb.connect(tmp_path / "out.duckdb", read_only=True) as connection:
+        assert count_rows(connection) == 1

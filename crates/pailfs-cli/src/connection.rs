@@ -8,6 +8,7 @@ use pailfs_client::protocol::PROFILE_VARIABLE;
 use pailfs_engine::format::Format;
 use pailfs_engine::{DiskCache, Error, Options, Volume};
 use pailfs_store::{RetryPolicy, Store, StoreConnection, SystemPlatform, VolumeUrl};
+use pailfs_url::Scheme;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::retention::parse_retention;
@@ -44,7 +45,9 @@ async fn connect_with_profile(url: &VolumeUrl, profile: Option<&str>) -> Result<
     // Each request in flight has its own connection, which exceeds the usual limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    let variable = std::env::var(PROFILE_VARIABLE).ok().filter(|name| !name.is_empty());
+    // A command can also use a directory, such as the temporary volume of `export`.
+    let applies = |name: &String| !name.is_empty() && url.scheme != Scheme::File;
+    let variable = std::env::var(PROFILE_VARIABLE).ok().filter(applies);
     Ok(StoreConnection::open(url, profile.or(variable.as_deref())).await?)
 }
 

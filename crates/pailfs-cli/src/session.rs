@@ -74,9 +74,7 @@ async fn open_snapshot(
 ) -> Result<(Snapshot, Arc<Reader>)> {
     let reader = Reader::open_version(volume, selector).await?;
     let snapshot = reader.get_head().snapshot;
-    if matches!(selector, VersionSelector::Latest)
-        && let Err(error) = volume.check_readable_references(snapshot.get_manifest()).await
-    {
+    if let Err(error) = volume.check_selected_version(snapshot.get_manifest(), selector).await {
         release_lease(reader.close(), false).await;
         return Err(error.into());
     }

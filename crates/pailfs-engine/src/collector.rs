@@ -30,6 +30,7 @@ use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::Catalog;
+use crate::evidence::Evidence;
 use crate::format::{FeatureRole, Manifest, ObjectId, ObjectRecord};
 use crate::history::{History, HistoryPlan};
 use crate::journal::SegmentName;
@@ -163,11 +164,15 @@ impl RoundBasis {
         }
     }
 
-    /// Runs `write`. If the store has refused the probe of its time, as a full one does, the round
-    /// continues without a write that fails or is slow. Returns whether `write` has succeeded.
+    /// Runs `write`, and returns whether it has succeeded. The round continues without one that the store
+    /// has no space for. If the store has refused the probe of its time, as a full one does, that is any
+    /// write that fails or is slow.
     async fn attempt_write(&self, write: impl Future<Output = Result<()>>) -> Result<bool> {
         if self.store_time != SystemTime::UNIX_EPOCH {
-            return write.await.map(|()| true);
+            return match write.await {
+                Err(error) if error.is_out_of_space() => Ok(false),
+                result => result.map(|()| true),
+            };
         }
         match timeout(FULL_STORE_WRITE_TIMEOUT, write).await {
             Err(_) | Ok(Err(Error::Store(_))) => Ok(false),
@@ -191,13 +196,18 @@ impl Volume {
         let summaries = leases.iter().map(|lease| lease.summarize(store_time, epoch));
         self.known_leases.lock().listed =
             Some((summaries.filter(|lease| !lease.expired).collect(), self.get_time()));
-        let (snapshots, mut history, settings_copies, ()) = try_join4(
+        let (snapshots, history, settings_copies, ()) = try_join4(
             self.list_named_snapshots(),
             self.read_history_after(summary),
             self.list_settings_copies(),
             self.check_record_listings(),
         )
         .await?;
+        // A writer has checked them at its open, and compares the manifest with its own since.
+        let segments = match basis.is_writer {
+            true => Vec::new(),
+            false => self.list_next_segments(basis.origin.version).await?,
+        };
         known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
         leases.extend(self.read_leases_except(&known_keys).await?);
         let (pinned_versions, mut manifest) = self.read_pins_and_manifest().await?;
@@ -206,8 +216,10 @@ impl Volume {
         self.check_last_manifest(&manifest, basis.origin).await?;
         let obsolete_leases: Vec<_> =
             leases.extract_if(.., |lease| self.is_obsolete_lease(lease)).collect();
-        manifest.check_references(&leases, &snapshots, &history)?;
-        manifest.check_recorded_version(owner.as_ref())?;
+        // The pins were listed beside the manifest, and have been checked with it.
+        let evidence = Evidence { snapshots, history, leases, pins: Vec::new(), segments, owner };
+        evidence.check_manifest(&manifest)?;
+        let Evidence { snapshots, mut history, leases, .. } = evidence;
 
         let outdated_point =
             history.get_newest_point().filter(|p| p.version < manifest.sync_version);
@@ -405,8 +417,10 @@ impl Volume {
     /// objects. Returns what is protected afterwards.
     async fn thin_history(&self, basis: &RoundBasis) -> Result<(Protection, Thinning)> {
         let mut protection = self.read_protection(basis).await?;
-        if !basis.is_dry_run && !protection.history.expiry_delay.is_zero() {
-            self.store_history_summary(&protection.history, false).await?;
+        if !basis.is_dry_run
+            && !protection.history.expiry_delay.is_zero()
+            && basis.attempt_write(self.store_history_summary(&protection.history, false)).await?
+        {
             sleep(protection.history.expiry_delay).await;
             protection = self.read_protection(basis).await?;
         }
@@ -418,8 +432,12 @@ impl Volume {
             protection.journal_start = protection.get_next_journal_start();
         } else if point_count > 0 || next_start.is_some() {
             let mut plan = protection.history;
-            let is_recorded = basis.attempt_write(self.store_history_summary(&plan, false)).await?;
-            self.store.delete(&Vec::from_iter(take(&mut plan.obsolete_keys))).await?;
+            let obsolete_keys = Vec::from_iter(take(&mut plan.obsolete_keys));
+            let record_plan = || basis.attempt_write(self.store_history_summary(&plan, false));
+            let is_recorded = record_plan().await?;
+            self.store.delete(&obsolete_keys).await?;
+            // The deletes can have made room for it, and so for a new lease.
+            let is_recorded = is_recorded || record_plan().await?;
             protection = self.read_protection(basis).await?;
             if !is_recorded {
                 // A store that refuses the summary also refuses each new lease.

@@ -67,7 +67,7 @@ impl Volume {
             if let Some(url) = self.find_enclosing_volume().await? {
                 return Err(Error::InvalidArgument(format!("it is a part of the volume {url}")));
             }
-            self.check_no_branches().await?;
+            self.check_no_created_branches().await?;
             let counter = self.find_highest_counter().await? + COUNTER_GAP;
             let last =
                 Manifest { version: Version(counter), epoch: Epoch(counter), ..Default::default() };
@@ -77,7 +77,6 @@ impl Volume {
         let inactive_version = self.find_inactive_version(|_| Ok(())).await?;
         let (manifest, etag) = self.read_manifest().await?;
         check_inactive_version(&manifest, inactive_version)?;
-        self.check_no_branches().await?;
         Ok((manifest.create_tombstone(writer_id), Condition::IfMatch(etag)))
     }
 
@@ -89,8 +88,12 @@ impl Volume {
         Ok(epochs.chain(versions).fold(0, u64::max))
     }
 
-    /// Deletes the volume that `plan` has checked, unless its manifest has changed since.
+    /// Deletes the volume that `plan` has checked, unless its manifest has changed, or it has got a
+    /// branch, since. Cancels the creations of branches that are incomplete.
     pub async fn delete_volume(self: &Arc<Self>, plan: &DeletionPlan) -> Result<()> {
+        if plan.replacement.is_some() {
+            self.check_no_branches().await?;
+        }
         if let Some((tombstone, condition)) = &plan.replacement
             && let PutOutcome::Superseded(current) =
                 self.store_tombstone(tombstone, condition, &plan.objects).await?

@@ -68,6 +68,15 @@ pub(crate) async fn retry_until_space_is_free<T, F: Future<Output = Result<T>>>(
 }
 
 impl Volume {
+    /// Runs a round of collection if the writer of `manifest` has a lease. The store can have had room for
+    /// new settings, and not for that writer's commit, which then also blocks the writer's own rounds.
+    pub async fn collect_for_running_writer(self: &Arc<Self>, manifest: &Manifest) -> Result<()> {
+        if self.read_leases().await?.iter().any(|lease| lease.may_be_writer_since(manifest.epoch)) {
+            self.collect_garbage(false).await?;
+        }
+        Ok(())
+    }
+
     /// Like [`Volume::change_settings`], for a `change` that sets `retention`, in a store that has refused
     /// it for lack of space. It first deletes what that retention would not keep.
     pub async fn change_retention_in_full_store(

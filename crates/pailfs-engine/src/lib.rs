@@ -16,6 +16,7 @@ mod deletion;
 mod difference;
 mod download_buffer;
 mod error;
+mod evidence;
 mod fair_budget;
 mod fair_cache;
 mod fetch;

@@ -1,39 +1,33 @@
 //! Detecting that an older manifest was put back, for example from bucket versioning.
 //!
 //! Such a manifest does not know the objects of the later versions, so a sweep would delete them,
-//! and a writer would publish those version numbers again. Leases, named snapshots and the
-//! history show it:
+//! and a writer would publish those version numbers again. The records that
+//! [`crate::evidence`] lists show it:
 //!
 //! - Each refers to a version that was published before it was stored. A manifest that is read
 //!   *after* them therefore has at least that version.
-//! - A named snapshot and a restore point also record their writer, and a manifest the last version
+//! - Most also record their writer, and a manifest the last version
 //!   of each recent writer. This still shows the rollback after new versions have passed theirs.
 //! - A writer or a collector that sees a rollback stores a reference to the last version that it knew.
 //! - A writer that closes stores its last version in its heartbeat. The commands that omit an unreadable
 //!   record use that instead.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join5};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join;
 use pailfs_store::{Priority, StoreError};
 use tokio::time::timeout;
 
+use crate::evidence::StoredEvidence;
 use crate::format::{Envelope, Format, Heartbeat, Manifest, WriterId};
-use crate::history::History;
-use crate::keys::{
-    HEARTBEAT_KEY, HISTORY_SUMMARY_KEY, OWNER_KEY, SNAPSHOT_SUMMARY_KEY, is_random_key,
-};
+use crate::keys::{HEARTBEAT_KEY, is_random_key};
 use crate::lease::LeaseEtags;
-use crate::snapshot_listing::ListedRecord;
-use crate::{Epoch, Error, LeaseInfo, NamedSnapshotInfo, Result, Version, Volume};
+use crate::{Epoch, Error, LeaseInfo, Result, Version, VersionSelector, Volume};
 
 /// How long a command waits for one reference. MinIO throttles each read of a damaged object.
 const READER_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long it waits again, after the store has returned another object.
 const REPEATED_READ_TIMEOUT: Duration = Duration::from_secs(5);
-const CONCURRENT_CHECKS: usize = 32;
 
 /// Identifies a published manifest, even if a rollback has caused its version to be used twice.
 #[derive(Debug, Clone, Copy)]
@@ -93,47 +87,6 @@ impl Manifest {
             self.version, ancestor.version
         )))
     }
-
-    /// Fails if `leases`, `snapshots` or `history` refer to a version that is neither this manifest
-    /// nor an ancestor. That proves a rollback only if this manifest was read after them.
-    pub(crate) fn check_references(
-        &self,
-        leases: &[LeaseInfo],
-        snapshots: &[NamedSnapshotInfo],
-        history: &History,
-    ) -> Result<()> {
-        match self.find_later_reference(leases, snapshots, history) {
-            Some((key, version)) => {
-                Err(Error::RolledBack { key, version, manifest_version: self.version })
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Returns the key and the version of a reference to neither this manifest nor an ancestor.
-    pub(crate) fn find_later_reference(
-        &self,
-        leases: &[LeaseInfo],
-        snapshots: &[NamedSnapshotInfo],
-        history: &History,
-    ) -> Option<(String, Version)> {
-        let newer_snapshot = snapshots
-            .iter()
-            .find(|snapshot| !self.is_descendant_of(snapshot.origin))
-            .map(|snapshot| (snapshot.name.format_key(), snapshot.version));
-        let newer_entry = history
-            .list_origins()
-            .find(|(_, origin)| !self.is_descendant_of(*origin))
-            .map(|(key, origin)| (key.clone(), origin.version));
-        // An expired lease counts too, or else a restart loop would outlast the evidence.
-        let newer_lease = leases.iter().find_map(|lease| {
-            let version = lease.record.as_ref().ok()?.version;
-            (version > self.version).then(|| (lease.key.clone(), version))
-        });
-        let deleted_version = history.get_last_deleted_version().filter(|v| *v > self.version);
-        let deleted_point = deleted_version.map(|version| (HISTORY_SUMMARY_KEY.into(), version));
-        newer_snapshot.or(newer_entry).or(newer_lease).or(deleted_point)
-    }
 }
 
 /// Replaces any error but an outage or throttling with an empty result.
@@ -166,35 +119,45 @@ impl Volume {
 
     /// Fails if a reference that can be read shows a rollback, or if an outage prevents the check. A
     /// damaged record, or credentials that allow no listing, must not prevent a backup of `manifest`,
-    /// which was read before the call. Each record is checked separately, so that none hides another.
+    /// which was read before the call.
     pub async fn check_readable_references(&self, manifest: &Manifest) -> Result<()> {
-        let check_history_keys = async {
-            let history = keep_outage(self.read_history_after(Default::default()).await)?;
-            self.confirm_rollback(manifest, |m| m.check_references(&[], &[], &history)).await
+        let check_records = async {
+            let evidence = Box::pin(self.read_available_evidence(manifest.version)).await?;
+            self.confirm_rollback(manifest, |manifest| evidence.check_manifest(manifest)).await
         };
-        let check_history_summary = async {
-            let summary = self.read_or_skip(HISTORY_SUMMARY_KEY, || self.read_history_summary());
-            let history = self.build_history(Vec::new(), summary.await?);
-            self.confirm_rollback(manifest, |m| m.check_references(&[], &[], &history)).await
-        };
-        let check_owner = async {
-            let read = || async { Ok(self.store.get_optional(OWNER_KEY).await?) };
-            let owner = self.read_or_skip(OWNER_KEY, read).await?;
-            self.confirm_rollback(manifest, |m| m.check_recorded_version(owner.as_ref())).await
-        };
-        let check_records = try_join5(
-            check_history_keys,
-            check_history_summary,
-            check_owner,
-            self.check_readable_leases(manifest),
-            self.check_readable_snapshots(manifest),
-        );
         let (_, heartbeat_outcome) =
             try_join(check_records, self.check_heartbeat(manifest)).await?;
         let Err(rollback) = heartbeat_outcome else { return Ok(()) };
         // If every record is readable and none shows the rollback, writers and `repair` accept it too.
         let outcome = timeout(REPEATED_READ_TIMEOUT, Box::pin(self.check_all_records(manifest)));
         if matches!(outcome.await, Ok(Ok(()))) { Ok(()) } else { Err(rollback) }
+    }
+
+    /// Runs [`Self::check_readable_references`] if `selected`, the result of `selector`, was chosen because
+    /// the manifest has no later commit.
+    pub async fn check_selected_version(
+        &self,
+        selected: &Manifest,
+        selector: &VersionSelector,
+    ) -> Result<()> {
+        match selector {
+            VersionSelector::Latest => self.check_readable_references(selected).await,
+            VersionSelector::At(time) => {
+                let (head, points) =
+                    try_join(self.read_manifest_or_loss(), self.list_restore_points()).await?;
+                // A time that a restore point names or follows does not depend on the manifest.
+                let depends_on = |head: &Manifest| {
+                    !points.iter().any(|p| p.is_named_by(*time) || p.version > head.version)
+                };
+                match head {
+                    Ok(head) if head.sync_version == selected.sync_version && depends_on(&head) => {
+                        self.check_readable_references(&head).await
+                    }
+                    _ => Ok(()),
+                }
+            }
+            VersionSelector::Named(_) | VersionSelector::Version(_) => Ok(()),
+        }
     }
 
     /// Returns the outcome of comparing `manifest` with the last version of a closed writer.
@@ -213,40 +176,11 @@ impl Volume {
 
     /// Like [`Volume::check_rollback`], but a damaged lease or named snapshot fails too.
     async fn check_all_records(&self, manifest: &Manifest) -> Result<()> {
-        self.list_named_snapshots().await?;
-        self.read_leases().await?.into_iter().try_for_each(|lease| lease.record.map(drop))?;
-        self.check_rollback(manifest).await
-    }
-
-    async fn check_readable_leases(&self, manifest: &Manifest) -> Result<()> {
-        let keys = keep_outage(self.list_lease_keys(&BTreeSet::new()).await)?;
-        let check_lease = |(key, is_released): (String, bool)| async move {
-            let lease = self.read_or_skip(&key, || self.read_lease(key.clone())).await?;
-            let lease = lease.filter(|lease| !is_released && !self.is_obsolete_lease(lease));
-            let history = History::default();
-            self.confirm_rollback(manifest, |m| m.check_references(lease.as_slice(), &[], &history))
-                .await
-        };
-        stream::iter(keys).map(Ok).try_for_each_concurrent(CONCURRENT_CHECKS, check_lease).await
-    }
-
-    async fn check_readable_snapshots(&self, manifest: &Manifest) -> Result<()> {
-        let records = keep_outage(self.list_records().await)?;
-        let known =
-            &self.read_or_skip(SNAPSHOT_SUMMARY_KEY, || self.read_known_entries(&records)).await?;
-        let check_snapshot = |record: ListedRecord| async move {
-            let snapshot =
-                self.read_or_skip(&record.1.key, || self.describe_record(&record, known)).await?;
-            let history = History::default();
-            self.confirm_rollback(manifest, |m| {
-                m.check_references(&[], snapshot.as_slice(), &history)
-            })
-            .await
-        };
-        stream::iter(records)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_CHECKS, check_snapshot)
-            .await
+        let StoredEvidence { evidence, snapshot_error, .. } =
+            self.read_evidence(manifest.version, &LeaseEtags::new(), |_| false).await?;
+        let lease_error = evidence.leases.iter().find_map(|lease| lease.record.clone().err());
+        snapshot_error.or(lease_error).map_or(Ok(()), Err)?;
+        self.confirm_rollback(manifest, |manifest| evidence.check_manifest(manifest)).await
     }
 
     /// Returns the result of `read`, or an empty one if the object `key` is refused or damaged. It counts
@@ -294,26 +228,15 @@ impl Volume {
         if manifest.epoch == Epoch(0) {
             return Ok(LeaseEtags::new());
         }
-        let ((leases, mut etags), snapshots, pins, history, owner) = try_join5(
-            self.read_changed_leases(checked_leases, is_own),
-            self.read_named_snapshots(),
-            self.list_pins(),
-            self.read_history(),
-            async { Ok(self.store.with_opening_policy().get_optional(OWNER_KEY).await?) },
-        )
-        .await?;
         // A damaged record stops collection, and must not keep a writer from opening as well.
-        let snapshots: Vec<_> = snapshots.into_iter().flatten().collect();
-        let check_manifest = |manifest: &Manifest| {
-            manifest.check_references(&leases, &snapshots, &history)?;
-            manifest.check_pins(&pins)?;
-            manifest.check_recorded_version(owner.as_ref())
-        };
-        self.confirm_rollback(manifest, check_manifest).await?;
+        let StoredEvidence { evidence, lease_etags: mut etags, .. } =
+            self.read_evidence(manifest.version, checked_leases, is_own).await?;
+        self.confirm_rollback(manifest, |manifest| evidence.check_manifest(manifest)).await?;
         let is_covered = |lease: &&LeaseInfo| {
             lease.record.as_ref().is_ok_and(|record| record.version <= manifest.version)
         };
-        Ok(leases.iter().filter(is_covered).filter_map(|l| etags.remove_entry(&l.key)).collect())
+        let leases = evidence.leases.iter().filter(is_covered);
+        Ok(leases.filter_map(|lease| etags.remove_entry(&lease.key)).collect())
     }
 }
 

@@ -12,7 +12,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::FutureExt;
+use futures::future::{select, try_join};
 use pailfs_store::{Condition, ETag, ObjectInfo, Priority, PutOutcome, StoreError};
 
 use crate::format::{Envelope, FeatureRole, Manifest, Settings};
@@ -79,7 +80,10 @@ impl Volume {
         let owner_etag = store.get_optional(OWNER_KEY).await?.map(|object| object.etag);
         while let Some(next) = apply_change(&current, &change)? {
             let (sent_at, origin) = (self.get_time(), current.get_origin());
-            match store.put_if(MANIFEST_KEY, next.encode(), Condition::IfMatch(etag)).await? {
+            let put = store.put_if(MANIFEST_KEY, next.encode(), Condition::IfMatch(etag));
+            // The caller can make room, for which a blocked writer waits only for its sync timeout.
+            let wait_until_full = store.wait_until_full().map(Err);
+            match select(put.boxed(), wait_until_full.boxed()).await.factor_first().0? {
                 PutOutcome::Applied(_) => {
                     let owner = store.get_optional(OWNER_KEY).await?;
                     let new_owner = owner.filter(|owner| Some(&owner.etag) != owner_etag.as_ref());

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{ETag, ObjectInfo};
 
-use crate::format::NamedSnapshotState::{Confirmed, Deleted, Pending};
+use crate::format::NamedSnapshotState::{Confirmed, Pending};
 use crate::format::{
     Envelope, Format, NamedSnapshotRecord, SnapshotSummary, SnapshotSummaryEntry, WriterId,
 };
@@ -69,19 +69,20 @@ fn find_entry<'a>(
     entries.get(&object.key).filter(|entry| entry.etag == listed_etag)
 }
 
+/// Returns `None` for the entry of a tombstone.
 fn describe_snapshot(
     (name, object): ListedRecord,
     entry: &SnapshotSummaryEntry,
-) -> NamedSnapshotInfo {
+) -> Option<NamedSnapshotInfo> {
     let (version, epoch) = (Version(entry.version), Epoch(entry.epoch));
-    NamedSnapshotInfo {
+    (version > Version(0)).then_some(NamedSnapshotInfo {
         name,
         created_at: object.modified_at,
         version,
         sync_version: Version(entry.sync_version),
         is_confirmed: entry.is_confirmed,
         origin: ManifestOrigin { version, epoch, writer_id: WriterId(entry.writer_id) },
-    }
+    })
 }
 
 impl Volume {
@@ -95,17 +96,15 @@ impl Volume {
         self.describe_records(self.list_records().await?).await
     }
 
-    /// Returns the objects under the names of snapshots, without the tombstones, sorted by name.
+    /// Returns the objects under the names of snapshots, sorted by name. Only its content shows that one
+    /// is a tombstone, since a truncated record can have the same size.
     pub(crate) async fn list_records(&self) -> Result<Vec<ListedRecord>> {
-        let tombstone_sizes = [Format::V1, Format::V2].map(|format| {
-            NamedSnapshotRecord { format, nonce: [0; 8], state: Deleted }.encode().len() as u64
-        });
         let parse_name = |object: ObjectInfo| {
             let name = SnapshotName::from_listed_key(&object.key)?;
             // Some tools keep a directory by an empty object such as `.keep`.
             let is_placeholder =
                 object.size == 0 && object.key[SNAPSHOT_PREFIX.len()..].starts_with('.');
-            (!is_placeholder && !tombstone_sizes.contains(&object.size)).then_some((name, object))
+            (!is_placeholder).then_some((name, object))
         };
         let objects = self.store.list(SNAPSHOT_PREFIX).await?;
         let mut records: Vec<ListedRecord> = objects.into_iter().filter_map(parse_name).collect();
@@ -142,7 +141,7 @@ impl Volume {
             Some(entry) => Some(Ok(entry.clone())),
             None => self.download_entry(record.1.key.clone()).await?.map(|(_, entry)| entry),
         };
-        Ok(entry.transpose()?.map(|entry| describe_snapshot(record.clone(), &entry)))
+        Ok(entry.transpose()?.and_then(|entry| describe_snapshot(record.clone(), &entry)))
     }
 
     async fn describe_records(
@@ -166,12 +165,15 @@ impl Volume {
         outcomes.extend(downloads.into_iter().flatten());
         cache.entries = outcomes.values().flatten().map(|e| (e.key.clone(), e.clone())).collect();
         let describe = |record: ListedRecord| {
-            Some(outcomes.remove(&record.1.key)?.map(|entry| describe_snapshot(record, &entry)))
+            outcomes
+                .remove(&record.1.key)?
+                .map(|entry| describe_snapshot(record, &entry))
+                .transpose()
         };
         Ok(records.into_iter().filter_map(describe).collect())
     }
 
-    /// Returns `None` for a tombstone, a record of another volume, and another program's object under
+    /// Returns `None` for a record of another volume, and for another program's object under
     /// a key that no snapshot can have. Any other object may be a damaged record, which can be
     /// repaired, so its error stops collection.
     async fn download_entry(
@@ -189,13 +191,16 @@ impl Volume {
         let decode_entry = || {
             let state = NamedSnapshotRecord::decode(&key, &object.body)?.state;
             let is_confirmed = matches!(state, Confirmed(_));
-            let (Pending(manifest) | Confirmed(manifest)) = state else { return Ok(None) };
+            let (etag, key) = (unquote_etag(&object.etag).into(), key.clone());
+            let (Pending(manifest) | Confirmed(manifest)) = state else {
+                return Ok(Some(SnapshotSummaryEntry { etag, key, ..Default::default() }));
+            };
             if self.is_other_volume(manifest.volume_id) {
                 return Ok(None);
             }
             Ok::<_, Error>(Some(SnapshotSummaryEntry {
-                etag: unquote_etag(&object.etag).into(),
-                key: key.clone(),
+                etag,
+                key,
                 version: manifest.version.0,
                 sync_version: manifest.sync_version.0,
                 epoch: manifest.epoch.0,

@@ -3,14 +3,14 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures::future::join;
 use pailfs_store::{ETag, ObjectInfo};
 
 use crate::format::Manifest;
 use crate::history::{SAME_TIME_STEP, get_latest_write_time};
-use crate::journal::StoreClock;
+use crate::journal::{CommitSelection, StoreClock};
 use crate::lease::{Lease, LeaseHolder};
 use crate::{
     Error, NamedSnapshotInfo, Reader, RestorePoint, Result, SnapshotName, TimeSelector, Version,
@@ -36,19 +36,27 @@ pub struct HistoryGap {
     pub point: Option<RestorePoint>,
     /// The version of its last sync.
     pub sync_version: Version,
-    /// The selecting time, or `None` for `now`.
+    /// The selecting time, or `None` for `now` if the manifest is lost or rolled back.
     pub end_time: Option<SystemTime>,
     /// The restore point that follows.
     pub next_point: Option<RestorePoint>,
     /// Whether the manifest has no later sync. Unless it was rolled back, the gap then has no commit.
     pub is_volume_idle: bool,
+    /// Why no commit was selected, if the time is in the commit window.
+    pub journal_error: Option<Error>,
 }
 
 impl HistoryGap {
     /// Returns the gap between the newest commit, which has `sync_version`, and `end_time`.
-    pub(crate) fn after_commit(sync_version: Version, end_time: SystemTime) -> Self {
-        let end_time = Some(end_time);
-        Self { point: None, sync_version, end_time, next_point: None, is_volume_idle: true }
+    pub(crate) fn after_commit(sync_version: Version, end_time: Option<SystemTime>) -> Self {
+        Self {
+            point: None,
+            sync_version,
+            end_time,
+            next_point: None,
+            is_volume_idle: true,
+            journal_error: None,
+        }
     }
 
     /// Whether `manifest` shows that none of its commits lies in the gap.
@@ -76,7 +84,8 @@ impl fmt::Display for HistoryGap {
         write!(
             formatter,
             "the selected restore point has version {version}, and lacks any commit between {start} and {end}"
-        )
+        )?;
+        self.journal_error.iter().try_for_each(|error| write!(formatter, ", because {error}"))
     }
 }
 
@@ -93,6 +102,11 @@ impl Reader {
             VersionSelector::At(time) => {
                 let (reader, gap) = Self::open_at(volume, *time).await?;
                 if let Some(gap) = gap.filter(|gap| !gap.is_volume_idle) {
+                    // The commit window promises the exact commit.
+                    if let Some(error) = gap.journal_error {
+                        reader.close().await;
+                        return Err(error);
+                    }
                     tracing::warn!("{gap}");
                 }
                 Ok(reader)
@@ -132,14 +146,30 @@ impl Reader {
         volume: &Arc<Volume>,
         selector: TimeSelector,
     ) -> Result<(Self, Option<HistoryGap>)> {
-        if let Some(opened) = Box::pin(Self::open_commit_at(volume, selector)).await? {
-            return Ok(opened);
-        }
+        let (selector, journal_error) =
+            match Box::pin(Self::open_commit_at(volume, selector)).await? {
+                CommitSelection::Opened(reader, gap) => return Ok((reader, gap)),
+                // The manifest has later commits, so the gap needs an end like that of any other age.
+                CommitSelection::Expired if selector == TimeSelector::NOW => {
+                    (TimeSelector::Age(SAME_TIME_STEP), None)
+                }
+                CommitSelection::NotCovered | CommitSelection::Expired => (selector, None),
+                CommitSelection::Unreadable(error) => (selector, Some(error)),
+            };
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let (points, current_version) = volume.read_points_and_sync_version().await?;
-            let (index, end_time) = volume.select_restore_point(&points, selector).await?;
+            let selection = volume.select_restore_point(&points, selector).await;
+            let (index, end_time) =
+                selection.map_err(|error| journal_error.clone().unwrap_or(error))?;
+            if end_time.is_none()
+                && let Some(head) = volume.read_segment_after(points[index].version).await?
+                && let Some(reader) = Self::open_journaled(volume, head.clone()).await?
+            {
+                let gap = HistoryGap::after_commit(head.sync_version, None);
+                return Ok((reader, Some(HistoryGap { is_volume_idle: false, ..gap })));
+            }
             let point = points[index].clone();
             let reader = match Self::open_restore_point(volume, &point).await {
                 Err(Error::RestorePointDeleted(_)) if attempt_count < MAX_SELECTION_ATTEMPTS => {
@@ -155,6 +185,7 @@ impl Reader {
                 end_time,
                 next_point: points.get(index + 1).cloned(),
                 is_volume_idle: current_version == Some(sync_version),
+                journal_error,
             };
             return Ok((reader, (!is_time_of_point).then_some(gap)));
         }
@@ -215,7 +246,7 @@ impl Volume {
         };
         let time = match selector {
             // Every listed point precedes the present, whatever the store's clock shows now.
-            TimeSelector::Age(Duration::ZERO) => return Ok((points.len() - 1, None)),
+            TimeSelector::NOW => return Ok((points.len() - 1, None)),
             TimeSelector::Absolute(time) => Some(time),
             // An age selects the last of the restore points that the store lists with one time.
             TimeSelector::Age(age) => {

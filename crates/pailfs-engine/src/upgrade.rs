@@ -8,26 +8,33 @@
 //! to collect. Its lease stays valid, and what a round that it has started deletes was garbage before the upgrade.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::sleep;
 
 use crate::format::{Format, Manifest, Settings};
+use crate::keys::HEARTBEAT_REQUEST_KEY;
 use crate::writer::FIRST_LEASE_TIMEOUT;
 use crate::{Epoch, Error, LeaseInfo, Result, Volume};
 
-/// Describes the holder of `lease`, unless it can continue in format 3 or its lease has expired.
+/// A standby renews its request for heartbeats every 20 s.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Describes the holder of `lease`, unless it can continue in format 3 or its lease has expired. A
+/// standby has the lease of a reader, so with `has_standby` any reader may have to become the writer.
 fn describe_older_holder(
     lease: &LeaseInfo,
     store_time: SystemTime,
     epoch: Epoch,
+    has_standby: bool,
 ) -> Option<String> {
     let summary = lease.summarize(store_time, epoch);
-    let required_format = if summary.is_writer { Format::V3 } else { Format::V2 };
+    let required_format = if summary.is_writer || has_standby { Format::V3 } else { Format::V2 };
     let holder = match &lease.record {
         _ if summary.expired => return None,
         Ok(record) if record.supported_format >= required_format => return None,
         Ok(record) if summary.is_writer => format!("the writer {:?}", record.host),
+        Ok(record) if has_standby => format!("the reader or standby {:?}", record.host),
         Ok(record) => format!("the reader {:?}", record.host),
         Err(_) => "an unknown process, whose lease is damaged".to_owned(),
     };
@@ -69,10 +76,13 @@ impl Volume {
         sleep(FIRST_LEASE_TIMEOUT).await;
         let store_time = self.store.read_store_time().await?;
         let leases = self.read_leases().await?;
+        let has_standby = self.store.list(HEARTBEAT_REQUEST_KEY).await?.iter().any(|object| {
+            object.key == HEARTBEAT_REQUEST_KEY && object.modified_at + STANDBY_TIMEOUT > store_time
+        });
         self.store.wait_for_probe_deletes().await?;
         let holders: Vec<String> = leases
             .iter()
-            .filter_map(|lease| describe_older_holder(lease, store_time, epoch))
+            .filter_map(|lease| describe_older_holder(lease, store_time, epoch, has_standby))
             .collect();
         if holders.is_empty() { Ok(()) } else { Err(Error::OlderProcesses(holders)) }
     }

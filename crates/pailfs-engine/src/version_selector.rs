@@ -35,6 +35,11 @@ pub enum TimeSelector {
     Age(Duration),
 }
 
+impl TimeSelector {
+    /// Selects the newest commit.
+    pub const NOW: Self = Self::Age(Duration::ZERO);
+}
+
 /// Returns `time` in RFC 3339, with all the digits that select a restore point of that time.
 pub fn format_time(time: SystemTime) -> String {
     DateTime::<Utc>::from(time).to_rfc3339_opts(SecondsFormat::AutoSi, true)

@@ -67,8 +67,8 @@ pub(super) async fn repair_volume(
             format_restore_command(url, stored)
         ),
         None => anyhow!(
-            "{error}\nno restore point or named snapshot is intact; put the damaged objects back \
-             from the bucket's versioning, or use a copy of the volume"
+            "{error}\nno restore point or named snapshot is intact, and no commit of the commit window; \
+             put the damaged objects back from the bucket's versioning, or use a copy of the volume"
         ),
     })
 }
@@ -77,6 +77,9 @@ pub(super) async fn repair_volume(
 pub(super) fn format_restore_command(url: &str, stored: &StoredVersion) -> String {
     let source = match stored {
         StoredVersion::Point(point) => vec!["--at".into(), format_time(point.time)],
+        StoredVersion::Commit(manifest) => {
+            vec!["--at-version".into(), manifest.sync_version.to_string()]
+        }
         StoredVersion::Named(named) => {
             let name = named.name.to_string();
             name.starts_with('-').then(|| "--".into()).into_iter().chain([name]).collect()

@@ -67,7 +67,7 @@ pub async fn run_restore(arguments: Arguments) -> Result<()> {
     let selector = selector.expect("the argument group is required");
     let volume = transfer.connect_volume(&url).await?;
     let check_gap = |gap: HistoryGap| {
-        // `now` names the newest restore point, as its own time does.
+        // Without a valid manifest, `now` names the newest version that remains.
         if !allow_earlier && gap.end_time.is_some() {
             return Err(create_gap_error(&url, gap));
         }

@@ -80,6 +80,12 @@ pub async fn run_retention(arguments: Arguments) -> Result<()> {
                 action = "make enough room to store";
                 volume.change_retention_in_full_store(retention, change).await
             }
+            (Ok(manifest), Some(Duration::ZERO)) => {
+                if let Err(error) = volume.collect_for_running_writer(&manifest).await {
+                    tracing::warn!("{error}; the history stays until `pailfs gc URL` succeeds");
+                }
+                Ok(manifest)
+            }
             (result, _) => result,
         },
         None => volume

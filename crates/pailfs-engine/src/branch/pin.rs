@@ -4,10 +4,11 @@ use std::time::SystemTime;
 
 use futures::future::try_join;
 
+use crate::evidence::Evidence;
 use crate::format::{Manifest, VolumeId};
 use crate::keys::PIN_PREFIX;
 use crate::rollback::ManifestOrigin;
-use crate::{Error, Result, Version, Volume};
+use crate::{Result, Version, Volume};
 
 /// The fields in the key of a pin.
 #[derive(Debug, Clone, Copy)]
@@ -39,22 +40,6 @@ impl Pin {
     }
 }
 
-impl Manifest {
-    /// Returns the key and the version of a pin on neither this manifest nor an ancestor.
-    pub(crate) fn find_later_pin(&self, pins: &[Pin]) -> Option<(String, Version)> {
-        let is_later =
-            |pin: &&Pin| pin.parent_id == self.volume_id && !self.is_descendant_of(pin.origin);
-        pins.iter().find(is_later).map(|pin| (pin.format_key(), pin.origin.version))
-    }
-
-    /// Fails if there is such a pin. That proves a rollback only if this manifest was read after `pins`.
-    pub(crate) fn check_pins(&self, pins: &[Pin]) -> Result<()> {
-        self.find_later_pin(pins).map_or(Ok(()), |(key, version)| {
-            Err(Error::RolledBack { key, version, manifest_version: self.version })
-        })
-    }
-}
-
 impl Volume {
     /// Returns each pin under the prefix, of whichever volume id, with the time of its PUT.
     pub(super) async fn list_dated_pins(&self) -> Result<Vec<(Pin, SystemTime)>> {
@@ -65,7 +50,8 @@ impl Volume {
     /// Makes a collector's last two reads: the pinned versions, and the manifest. Fails after a rollback.
     pub(crate) async fn read_pins_and_manifest(&self) -> Result<(Vec<Version>, Manifest)> {
         let (pins, (manifest, _)) = try_join(self.list_pins(), self.read_manifest()).await?;
-        self.confirm_rollback(&manifest, |manifest| manifest.check_pins(&pins)).await?;
+        let evidence = Evidence { pins: pins.clone(), ..Evidence::default() };
+        self.confirm_rollback(&manifest, |manifest| evidence.check_manifest(manifest)).await?;
         Ok((pins.iter().map(|pin| pin.origin.version).collect(), manifest))
     }
 

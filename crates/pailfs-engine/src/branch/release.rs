@@ -127,9 +127,9 @@ impl Volume {
                 info.sync_version = Version(record.sync_version);
                 self.find_branch_state(&pin, &record, release_before >= Some(created_at)).await
             };
-            info.state = match find_state.await {
+            info.state = match self.isolate_object_failure(MANIFEST_KEY, find_state).await {
                 Err(error) if error.is_outage() => return Err(error),
-                result => result.unwrap_or_else(BranchState::Unknown),
+                result => result.flatten().unwrap_or_else(BranchState::Unknown),
             };
             if matches!(info.state, BranchState::Deleted) && release_before.is_some() {
                 self.store.delete(&[pin.format_key()]).await?;

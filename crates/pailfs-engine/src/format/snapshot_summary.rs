@@ -19,7 +19,7 @@ pub struct SnapshotSummaryEntry {
     /// The record's key.
     #[prost(string, tag = "2")]
     pub key: String,
-    /// The version of its manifest.
+    /// The version of its manifest, or 0 for a tombstone.
     #[prost(uint64, tag = "3")]
     pub version: u64,
     /// The version of that manifest's last sync.

@@ -177,9 +177,13 @@ impl ManifestOrigin {
 }
 
 impl Volume {
+    pub(crate) async fn list_history_objects(&self) -> Result<Vec<ObjectInfo>> {
+        Ok(self.store.list(HISTORY_PREFIX).await?)
+    }
+
     pub(crate) async fn read_history(&self) -> Result<History> {
-        let list_objects = async { Ok(self.store.list(HISTORY_PREFIX).await?) };
-        let (objects, mut summary) = try_join(list_objects, self.read_history_summary()).await?;
+        let (objects, mut summary) =
+            try_join(self.list_history_objects(), self.read_history_summary()).await?;
         // Without a manifest, only a restore point shows that the summary is an earlier volume's.
         if self.find_id().is_none() && !summary.record.deleted_ranges.is_empty() {
             let volume_id = self.find_history_volume_id(&objects).await?;
@@ -208,7 +212,7 @@ impl Volume {
 
     /// Like [`Volume::read_history`], with a `summary` that was read before the call.
     pub(crate) async fn read_history_after(&self, summary: StoredSummary) -> Result<History> {
-        Ok(self.build_history(self.store.list(HISTORY_PREFIX).await?, summary))
+        Ok(self.build_history(self.list_history_objects().await?, summary))
     }
 
     pub(crate) fn build_history(

@@ -2,18 +2,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::SystemTime;
 
+use futures::TryStreamExt;
 use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
 
 use super::SegmentName;
 use super::segment::SEGMENT_PREFIX;
-use crate::format::{Envelope, Format, Manifest};
+use crate::format::{Format, Manifest};
 use crate::keys::MANIFEST_KEY;
 use crate::{Error, Result, Version, Volume};
-
-const CONCURRENT_SEGMENT_READS: usize = 32;
 
 /// The journal of one manifest.
 pub(super) struct JournalListing {
@@ -21,7 +20,7 @@ pub(super) struct JournalListing {
     /// The oldest version that had not expired.
     pub start: Version,
     /// The head and the unexpired segments, newest first.
-    names: Vec<SegmentName>,
+    pub names: Vec<SegmentName>,
 }
 
 impl Volume {
@@ -55,28 +54,15 @@ impl Volume {
         &self,
         describe: impl Fn(&Manifest) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let (head, _) = self.read_manifest().await?;
+        let head = self.read_journal_head(Version(u64::MAX)).await??;
         head.require_format(Format::V3, "the list of commits")?;
-        let journal = &self.list_journal(head).await?;
-        let read_segment = async |name| match journal.read_segment(self, name).await {
-            Err(error @ Error::Corrupt { .. }) => {
-                tracing::warn!("{error}; the list omits its commits");
-                Ok(Default::default())
-            }
-            result => result,
-        };
-        let reads = stream::iter(&journal.names).map(read_segment);
-        let (mut segments, mut commits) =
-            (reads.buffered(CONCURRENT_SEGMENT_READS), BTreeMap::new());
-        while let Some((key, mut next)) = segments.try_next().await? {
-            while let Some(manifest) = next.filter(|manifest| manifest.version >= journal.start) {
-                // A new volume has no metadata before its first commit.
-                let is_commit =
-                    manifest.get_commit_time().is_some() || !manifest.metadata.is_empty();
-                if is_commit && !commits.contains_key(&manifest.sync_version) {
-                    commits.insert(manifest.sync_version, describe(&manifest)?);
-                }
-                next = manifest.into_predecessor(&key)?;
+        let mut manifests = pin!(self.stream_journal(self.list_journal(head).await?));
+        let mut commits = BTreeMap::new();
+        while let Some(manifest) = manifests.try_next().await? {
+            // A new volume has no metadata before its first commit.
+            let is_commit = manifest.get_commit_time().is_some() || !manifest.metadata.is_empty();
+            if is_commit && !commits.contains_key(&manifest.sync_version) {
+                commits.insert(manifest.sync_version, describe(&manifest)?);
             }
         }
         Ok(commits.into_values().collect())
@@ -93,14 +79,7 @@ impl JournalListing {
         if name.origin.version == self.head.version {
             return Ok((MANIFEST_KEY.into(), Some(self.head.clone())));
         }
-        let key = name.format_key();
-        let Some(object) = volume.store.get(&key).await? else { return Ok((key, None)) };
-        let manifest = Manifest::decode(&key, &object.body)?;
-        if SegmentName::new(&manifest).format_key() != key {
-            let cause = format!("it holds another segment, of version {}", manifest.version);
-            return Err(Error::corrupt(&key, cause));
-        }
-        Ok((key, Some(manifest)))
+        Ok((name.format_key(), volume.read_segment(name).await?))
     }
 
     /// Returns the newest manifest of `name` that `is_selected` accepts, unless it has expired.
@@ -132,8 +111,7 @@ impl JournalListing {
         let Some(name) = name else { return Ok(None) };
         let found = self.search_segment(volume, name, |m| m.sync_version <= version).await?;
         // An earlier one shows that `version` was skipped, or that its segment is missing.
-        Ok(found
-            .filter(|manifest| manifest.version >= version && !manifest.may_have_skipped(version)))
+        Ok(found.filter(|manifest| manifest.version >= version && manifest.has_files_of(version)))
     }
 
     /// Returns the last manifest in which a replica has had `version` of its source. Each follower of another
@@ -199,6 +177,12 @@ impl JournalListing {
             manifest.version < name.origin.version
                 || self.names[..index].iter().any(|next| next.first_version <= manifest.version)
         };
-        Ok(found.filter(|manifest| index == 0 || has_successor(manifest)))
+        match found {
+            Some(manifest) if index > 0 && !has_successor(&manifest) => {
+                let cause = format!("the segment after version {} is missing", manifest.version);
+                Err(Error::corrupt(SEGMENT_PREFIX, cause))
+            }
+            found => Ok(found),
+        }
     }
 }

@@ -22,7 +22,9 @@ mod listing;
 mod opening;
 mod recorder;
 mod segment;
+mod window;
 
 pub(crate) use clock::StoreClock;
+pub(crate) use opening::CommitSelection;
 pub(crate) use recorder::{JournalRecorder, store_segments};
 pub(crate) use segment::SegmentName;

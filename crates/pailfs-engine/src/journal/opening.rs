@@ -1,12 +1,13 @@
 //! Opening a version of the journal under a lease.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join3};
 use pailfs_store::ETag;
 
 use super::listing::JournalListing;
+use crate::evidence::Evidence;
 use crate::format::{Format, Manifest};
 use crate::keys::MANIFEST_KEY;
 use crate::stored_version::StoredManifest;
@@ -15,11 +16,39 @@ use crate::{Error, HistoryGap, Reader, Result, TimeSelector, Version, Volume};
 /// A version can expire between the listing and the lease.
 const MAX_SELECTION_ATTEMPTS: usize = 3;
 
+/// The result of looking for a time in the journal.
+pub(crate) enum CommitSelection {
+    /// The newest commit of all has a gap, which a later one can enter.
+    Opened(Reader, Option<HistoryGap>),
+    /// The journal does not have that time, or the time names a restore point.
+    NotCovered,
+    /// Each selected version has expired before its lease was stored.
+    Expired,
+    /// The segment that has that time cannot be read.
+    Unreadable(Error),
+}
+
+impl Manifest {
+    /// Whether the volume has had the files of this manifest at `version`, which is at most its own.
+    pub(super) fn has_files_of(&self, version: Version) -> bool {
+        // A takeover that begins a series keeps the earlier files, and skips the numbers up to its own.
+        let is_skipped_by = |first_version| {
+            let last_versions = self.previous_writers.iter().map(|writer| writer.last_version);
+            let last_version = last_versions.filter(|last| *last < first_version).max();
+            version < first_version && version > last_version.unwrap_or(self.sync_version)
+        };
+        self.sync_version <= version
+            && !self.first_version.is_some_and(is_skipped_by)
+            && !self.may_have_skipped(version)
+    }
+}
+
 impl Volume {
     /// Whether the journal still protects `manifest`, as of a time during the call.
     pub(crate) async fn is_in_journal(&self, manifest: &Manifest) -> Result<bool> {
         let (Ok(head), start) =
-            try_join(self.read_manifest_or_loss(), self.read_journal_start(manifest)).await?
+            try_join(self.read_journal_head(manifest.version), self.read_journal_start(manifest))
+                .await?
         else {
             return Ok(false);
         };
@@ -69,7 +98,7 @@ impl Reader {
 
     /// Opens the files of `version`, from the journal, a restore point or a named snapshot.
     pub(crate) async fn open_commit(volume: &Arc<Volume>, version: Version) -> Result<Self> {
-        let mut missing_error = Error::LeaseExpired;
+        let (mut missing_error, mut head_version) = (Error::LeaseExpired, Version(0));
         for _ in 0..MAX_SELECTION_ATTEMPTS {
             let journal = match volume.read_manifest_or_loss().await? {
                 Ok(head) => volume.list_journal(head).await?,
@@ -78,6 +107,7 @@ impl Reader {
                     break;
                 }
             };
+            head_version = journal.head.version;
             missing_error = Volume::report_missing_version(version, &journal);
             match journal.find_version(volume, version).await {
                 Ok(Some(manifest)) => match Self::open_journaled(volume, manifest).await? {
@@ -87,14 +117,25 @@ impl Reader {
                 // Its segment can have expired since the listing.
                 Ok(None) if (journal.start..journal.head.version).contains(&version) => {}
                 Ok(None) => break,
-                Err(error @ Error::Corrupt { .. }) => {
+                Err(error @ (Error::Corrupt { .. } | Error::Store(_))) => {
                     missing_error = error;
                     break;
                 }
                 Err(error) => return Err(error),
             }
         }
-        Self::open_stored_copy(volume, version).await?.ok_or(missing_error)
+        if let Some(reader) = Self::open_stored_copy(volume, version).await? {
+            return Ok(reader);
+        }
+        // The segments outlive a manifest that is lost or rolled back.
+        if version > head_version
+            && let Some(head) = volume.read_segment_after(head_version).await?
+            && let Some(found) =
+                volume.list_journal(head).await?.find_version(volume, version).await?
+        {
+            return Self::open_journaled(volume, found).await?.ok_or(missing_error);
+        }
+        Err(missing_error)
     }
 
     /// Opens the restore point or named snapshot that has the files of `version`, if there is one.
@@ -104,7 +145,7 @@ impl Reader {
             let Some(reader) = stored.open_reader(volume).await? else { continue };
             let snapshot = reader.get_head().snapshot;
             let manifest = snapshot.get_manifest();
-            if manifest.sync_version <= version && !manifest.may_have_skipped(version) {
+            if manifest.has_files_of(version) {
                 return Ok(Some(reader));
             }
             reader.close().await;
@@ -113,15 +154,16 @@ impl Reader {
         Ok(None)
     }
 
-    /// Opens the newest commit at or before `selector`. Returns `None` if the journal does not cover that
-    /// time, or if it names a restore point. The newest commit of all has a gap, which a later one can enter.
+    /// Opens the newest commit at or before `selector`, or says why a restore point must be selected.
     pub(crate) async fn open_commit_at(
         volume: &Arc<Volume>,
         selector: TimeSelector,
-    ) -> Result<Option<(Self, Option<HistoryGap>)>> {
+    ) -> Result<CommitSelection> {
         let (started_at, mut resolved_time) = (volume.get_time(), None);
         for _ in 0..MAX_SELECTION_ATTEMPTS {
-            let Some(journal) = list_journal_for(volume, selector).await? else { break };
+            let Some(journal) = list_journal_for(volume, selector).await? else {
+                return Ok(CommitSelection::NotCovered);
+            };
             let time = match (resolved_time, selector) {
                 (Some(time), _) | (None, TimeSelector::Absolute(time)) => time,
                 (None, TimeSelector::Age(age)) => {
@@ -130,42 +172,51 @@ impl Reader {
                 }
             };
             resolved_time = Some(time);
-            let manifest = match journal.find_time(volume, time).await {
+            let found = match selector {
+                // Every published commit precedes the present, whatever the clocks show.
+                TimeSelector::NOW => Ok(Some(journal.head.clone())),
+                _ => journal.find_time(volume, time).await,
+            };
+            let manifest = match found {
                 Ok(Some(manifest)) => manifest,
-                Ok(None) => break,
-                Err(error @ Error::Corrupt { .. }) => {
-                    tracing::warn!("{error}; a restore point is selected instead of a commit");
-                    break;
+                Ok(None) => return Ok(CommitSelection::NotCovered),
+                Err(error @ (Error::Corrupt { .. } | Error::Store(_))) => {
+                    return Ok(CommitSelection::Unreadable(error));
                 }
                 Err(error) => return Err(error),
             };
             let has_gap = manifest.sync_version == journal.head.sync_version
                 && manifest.get_commit_time() != Some(time);
-            let gap = has_gap.then(|| HistoryGap::after_commit(manifest.sync_version, time));
+            let gap = has_gap.then(|| HistoryGap::after_commit(manifest.sync_version, Some(time)));
             if let Some(reader) = Self::open_journaled(volume, manifest).await? {
-                return Ok(Some((reader, gap)));
+                return Ok(CommitSelection::Opened(reader, gap));
             }
         }
-        Ok(None)
+        Ok(CommitSelection::Expired)
     }
 }
 
-/// Returns the journal, unless `selector` names a restore point, or the manifest has no journal, is lost,
-/// or lacks the version of a restore point.
+/// Returns the journal, unless `selector` names a restore point, or the manifest is lost or rolled back.
+/// A manifest without a journal has only the newest commit.
 async fn list_journal_for(
     volume: &Volume,
     selector: TimeSelector,
 ) -> Result<Option<JournalListing>> {
-    if selector == TimeSelector::Age(Duration::ZERO) {
-        return Ok(None);
-    }
-    let head = volume.read_manifest_or_loss().await?;
-    let Some(head) = head.ok().filter(|head| head.get_journal().is_some()) else { return Ok(None) };
-    let (journal, history) = try_join(volume.list_journal(head), volume.read_history()).await?;
+    let has_commit = |head: &Manifest| match selector {
+        TimeSelector::NOW => head.get_format() > Format::V1,
+        _ => head.get_journal().is_some(),
+    };
+    let head = volume.read_manifest_or_loss().await?.ok().filter(has_commit);
+    let Some(head) = head else { return Ok(None) };
+    let list_segments = volume.list_next_segments(head.version);
+    let (journal, history, segments) =
+        try_join3(volume.list_journal(head), volume.read_history(), list_segments).await?;
     if history.list_restore_points().iter().any(|point| point.is_named_by(selector)) {
         return Ok(None);
     }
-    match volume.confirm_rollback(&journal.head, |m| m.check_references(&[], &[], &history)).await {
+    // Hundreds of readers cannot each read all leases. A command checks the other records too.
+    let evidence = Evidence { history, segments, ..Evidence::default() };
+    match volume.confirm_rollback(&journal.head, |head| evidence.check_manifest(head)).await {
         Err(Error::RolledBack { .. }) => Ok(None),
         result => result.map(|()| Some(journal)),
     }

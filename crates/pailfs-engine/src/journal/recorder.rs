@@ -24,9 +24,8 @@ use crate::{Result, Version, Volume};
 const MIN_SEGMENT_ENTRY_COUNT: usize = 24;
 /// At this multiple of that size, a segment is due with any number of entries.
 const LARGE_SEGMENT_FACTOR: usize = 8;
-/// If the store keeps refusing segments, the oldest entries beyond this size are dropped. Commits
-/// continue, and the task error `journal` shows the cause.
-const MAX_ENTRY_BYTES: usize = 4 << 20;
+/// How long after its open a writer's commits wait for the store's clock.
+const CLOCK_READING_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a segment or a close waits for the uploads of inline objects.
 const INLINE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const SEGMENT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -36,6 +35,8 @@ const MAX_HIDDEN_STEP_MICROSECONDS: u64 = 2_000_000;
 /// One writer's state of the journal.
 pub(crate) struct JournalRecorder {
     pub clock: StoreClock,
+    /// Set once `clock` may date a commit.
+    pub is_clock_ready: SetOnce<()>,
     /// The inline objects of this writer that the head can carry. An inherited one may never be uploaded,
     /// and stays inline until compaction has emptied it.
     pub inline_uploads: Mutex<BTreeMap<ObjectId, Arc<SetOnce<()>>>>,
@@ -51,6 +52,7 @@ impl JournalRecorder {
     pub fn new(volume: &Volume) -> Self {
         Self {
             clock: StoreClock::new(volume),
+            is_clock_ready: SetOnce::new(),
             inline_uploads: Mutex::default(),
             stored_version: AtomicU64::default(),
             start_version: AtomicU64::default(),
@@ -87,13 +89,6 @@ impl JournalRecorder {
         journal.raise_start(start, manifest.sync_version);
         let stored_version = self.stored_version.load(Relaxed);
         journal.entries.retain(|entry| entry.version >= stored_version);
-        while journal.entries.len() > 1 && journal.count_entry_bytes() > MAX_ENTRY_BYTES {
-            let version = journal.entries.remove(0).version;
-            tracing::warn!(
-                version,
-                "dropped a version from the commit journal: no segment is stored"
-            );
-        }
     }
 
     fn is_segment_due(&self, journal: &CommitJournal, min_bytes: usize) -> bool {
@@ -120,7 +115,9 @@ pub(crate) async fn store_segments(state: Arc<WriterState>, opened_at: Duration)
     let (volume, recorder) = (&state.volume, &state.journal);
     if !state.get_snapshot().get_manifest().settings.get_commit_window().is_zero() {
         volume.spawn_task(&state.shutdown, read_store_clock(state.clone(), opened_at));
+        drop(timeout(CLOCK_READING_TIMEOUT, recorder.is_clock_ready.wait()).await);
     }
+    recorder.is_clock_ready.set(()).unwrap_or(());
     loop {
         let due_head = {
             let snapshot = state.get_snapshot();
@@ -152,8 +149,9 @@ async fn store_segment(state: &WriterState, mut head: Manifest) -> Result<()> {
 /// Corrects the clock by the time of the manifest, which this writer has stored since `opened_at`. After
 /// a failure, the first round of maintenance does that.
 async fn read_store_clock(state: Arc<WriterState>, opened_at: Duration) {
-    let Ok(objects) = state.volume.store.list(MANIFEST_KEY).await else { return };
+    let objects = state.volume.store.list(MANIFEST_KEY).await.unwrap_or_default();
     if let Some(object) = objects.iter().find(|object| object.key == MANIFEST_KEY) {
         state.journal.clock.record_reading(&state.volume, object.modified_at, opened_at);
     }
+    state.journal.is_clock_ready.set(()).unwrap_or(());
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join;
 use pailfs_store::{Condition, Priority, PutOutcome, StoreError};
+use tokio::time::sleep;
 
 use super::Maintenance;
 use crate::format::{Envelope, Manifest};
@@ -41,8 +42,14 @@ impl Maintenance {
                 drop(self.store_restore_point().await);
                 check_count = 0;
             }
-            let volume = &self.state.volume;
-            volume.sleep_interval(check_interval, volume.options.maintenance_interval).await;
+            sleep(check_interval).await;
+            // A dormant writer checks rarely only once its last sync has had its restore point.
+            if idle_check_count >= CHECKS_UNTIL_IDLE && get_sync_version() == sync_version {
+                let volume = &self.state.volume;
+                volume
+                    .wait_while_dormant(volume.options.maintenance_interval - check_interval)
+                    .await;
+            }
             check_count += 1;
             idle_check_count = match get_sync_version() == sync_version {
                 true => CHECKS_UNTIL_IDLE.min(idle_check_count + 1),

@@ -7,8 +7,10 @@ use pailfs_store::Condition;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::StoredVersion;
+use crate::evidence::{Evidence, StoredEvidence};
 use crate::format::{FeatureRole, Format, Manifest, ObjectId, ObjectKind, WriterId};
 use crate::keys::{LOG_PREFIX, MANIFEST_KEY, TABLE_PREFIX};
+use crate::lease::LeaseEtags;
 use crate::listing_checks::RECORD_DIRECTORIES;
 use crate::rollback::ManifestOrigin;
 use crate::{Epoch, Error, LeaseInfo, Result, Snapshot, Version, Volume};
@@ -99,22 +101,21 @@ impl Volume {
 
 impl LostManifest {
     /// Describes why `newest`, the newest readable stored version, may lack a commit. Returns `None`
-    /// if no log object, lease, named snapshot or entry of the history shows a later version.
+    /// if neither a log object nor any record shows a later version.
     pub async fn find_later_commit(&self, newest: &Snapshot) -> Result<Option<String>> {
         let (volume, manifest) = (newest.get_volume(), newest.get_manifest());
         // A writer stores its last restore point before it deletes its lease.
         let (leases, objects) =
             try_join(volume.read_leases(), volume.list_stored_objects()).await?;
-        let (snapshots, history) =
-            try_join(volume.read_named_snapshots(), volume.read_history()).await?;
+        let StoredEvidence { mut evidence, snapshot_error, .. } =
+            volume.read_evidence(manifest.version, &LeaseEtags::new(), |_| false).await?;
+        evidence.leases.extend(leases);
         let records = volume.read_intact_records(manifest).await?;
-        let snapshots = match snapshots.into_iter().collect::<Result<Vec<_>>>() {
-            Err(error @ Error::Corrupt { .. }) => return Ok(Some(error.to_string())),
-            snapshots => snapshots?,
-        };
-        let later_reference = manifest.find_later_reference(&leases, &snapshots, &history);
-        let later_reference =
-            later_reference.or(manifest.find_later_pin(&volume.list_pins().await?));
+        if let Some(error) = snapshot_error {
+            return Ok(Some(error.to_string()));
+        }
+        let later_reference = evidence.find_later_reference(manifest);
+        let Evidence { leases, history, .. } = &evidence;
         let writer_lease = leases.iter().find(|lease| lease.may_be_writer_since(manifest.epoch));
         let replacement_counters = manifest.compute_replacement_counters();
         let later_log = objects.iter().find(|(id, _)| {
@@ -134,7 +135,8 @@ impl LostManifest {
         let descriptions = [
             other_branch
                 .map(|other| format!("the manifest's version {} is no ancestor", other.version)),
-            later_reference.map(|(key, version)| format!("{key} refers to version {version}")),
+            later_reference
+                .map(|later| format!("{} refers to version {}", later.key, later.version)),
             later_log.map(|(id, _)| format!("{} is newer", id.format_key(manifest.volume_id))),
             writer_lease.map(|lease| {
                 format!("{} belongs to a writer that has stored no last restore point", lease.key)
@@ -157,13 +159,12 @@ impl LostManifest {
         objects: &[(ObjectId, u32)],
     ) -> Result<Manifest> {
         let volume = source.get_volume();
-        let (leases, stored) =
-            try_join(volume.read_leases(), volume.list_stored_versions()).await?;
-        let (recorded_version, history) =
-            try_join(volume.read_recorded_version(), volume.read_history()).await?;
-        let history_versions = history.list_origins().map(|(_, origin)| origin.version);
-        let recorded_versions =
-            history_versions.chain(history.get_last_deleted_version()).chain(recorded_version);
+        let (version, no_leases) = (source.get_manifest().version, LeaseEtags::new());
+        let (StoredEvidence { evidence, .. }, stored) = try_join(
+            volume.read_evidence(version, &no_leases, |_| false),
+            volume.list_stored_versions(),
+        )
+        .await?;
         let mut manifests = vec![source.get_manifest().clone()];
         manifests.extend(self.rolled_back.as_deref().cloned());
         for stored_version in &stored.versions {
@@ -175,9 +176,7 @@ impl LostManifest {
         }
         // No manifest has an epoch above its version.
         let counters = (manifests.iter().map(|manifest| manifest.version.0))
-            .chain(stored.versions.iter().map(|stored| stored.get_version().0))
-            .chain(leases.iter().filter_map(|lease| Some(lease.record.as_ref().ok()?.version.0)))
-            .chain(recorded_versions.map(|version| version.0))
+            .chain(evidence.list_references(volume.get_id()).map(|reference| reference.version.0))
             .chain(objects.iter().map(|(id, _)| id.epoch.0));
         let counter = counters.fold(0, u64::max) + COUNTER_GAP;
         let newest = manifests.iter().max_by_key(|m| (m.get_format(), m.get_sequence_key()));

@@ -1,4 +1,4 @@
-//! The named snapshots and restore points, as sources of a restore or a repair.
+//! The named snapshots, restore points and commits, as sources of a restore or a repair.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 
+use crate::format::Manifest;
 use crate::{Error, NamedSnapshotInfo, Reader, RestorePoint, Result, Version, Volume, format_time};
 
 /// A version whose manifest has a copy.
@@ -15,6 +16,8 @@ pub enum StoredVersion {
     Named(NamedSnapshotInfo),
     /// A restore point.
     Point(RestorePoint),
+    /// A manifest of [`Volume::stream_commit_window`].
+    Commit(Arc<Manifest>),
 }
 
 /// One listing of the stored versions.
@@ -31,6 +34,7 @@ impl StoredVersion {
         match self {
             Self::Named(named) => named.version,
             Self::Point(point) => point.version,
+            Self::Commit(manifest) => manifest.version,
         }
     }
 
@@ -39,6 +43,9 @@ impl StoredVersion {
         let opened = match self {
             Self::Named(named) => Reader::open_named(volume, &named.name).await,
             Self::Point(point) => Reader::open_restore_point(volume, point).await,
+            Self::Commit(manifest) => {
+                return Reader::open_journaled(volume, Manifest::clone(manifest)).await;
+            }
         };
         match opened {
             Err(
@@ -53,6 +60,7 @@ impl fmt::Display for StoredVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Named(named) => write!(formatter, "snapshot {}", named.name),
+            Self::Commit(manifest) => write!(formatter, "commit {}", manifest.sync_version),
             Self::Point(point) => {
                 write!(formatter, "the restore point of {}", format_time(point.time))
             }

@@ -158,6 +158,7 @@ pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Request
         if let Some(deadline) = state.volume.store.find_next_write_time(MANIFEST_KEY) {
             sleep_until(deadline).await;
         }
+        state.journal.is_clock_ready.wait().await;
         let paused_until = state.paused_until.lock().take();
         if let Some(deadline) = paused_until {
             sleep_until(deadline).await;

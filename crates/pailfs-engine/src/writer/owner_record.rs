@@ -120,7 +120,27 @@ pub(crate) async fn check_recreation(
     Ok(true)
 }
 
+impl OwnerRecord {
+    /// Returns the manifest that this record names, unless it is not of the volume `volume_id`.
+    fn find_origin(&self, volume_id: VolumeId) -> Option<ManifestOrigin> {
+        let (version, epoch) = (Version(self.version), Epoch(self.epoch));
+        (self.volume_id == volume_id.0).then_some(ManifestOrigin {
+            version,
+            epoch,
+            writer_id: WriterId(self.writer_id),
+        })
+    }
+}
+
 impl Manifest {
+    /// Returns the manifest of the volume `volume_id` that the owner record `object` names.
+    pub(crate) fn find_recorded_origin(
+        object: Option<&Object>,
+        volume_id: VolumeId,
+    ) -> Option<ManifestOrigin> {
+        decode_record(object)?.find_origin(volume_id)
+    }
+
     /// Fails unless this manifest continues from the owner record `object`. That proves a rollback
     /// only if the record was read first.
     pub(crate) fn check_recorded_version(&self, object: Option<&Object>) -> Result<()> {
@@ -129,23 +149,15 @@ impl Manifest {
 
     /// Like [`Self::check_recorded_version`], for the `record` in the object `key`.
     pub(crate) fn check_owner_record(&self, key: &str, record: Option<&OwnerRecord>) -> Result<()> {
-        let record = record.filter(|record| VolumeId(record.volume_id) == self.volume_id);
-        let Some(&OwnerRecord { writer_id, epoch, version, .. }) = record else { return Ok(()) };
-        let (version, epoch, writer_id) = (Version(version), Epoch(epoch), WriterId(writer_id));
-        self.check_descent(ManifestOrigin { version, epoch, writer_id }).map_err(|_| {
-            Error::RolledBack { key: key.into(), version, manifest_version: self.version }
+        let origin = record.and_then(|record| record.find_origin(self.volume_id));
+        let later = origin.filter(|origin| !self.is_descendant_of(*origin));
+        later.map_or(Ok(()), |ManifestOrigin { version, .. }| {
+            Err(Error::RolledBack { key: key.into(), version, manifest_version: self.version })
         })
     }
 }
 
 impl Volume {
-    /// Returns the version in the owner record of this volume, if there is one.
-    pub(crate) async fn read_recorded_version(&self) -> Result<Option<Version>> {
-        let record = decode_record(self.store.get_optional(OWNER_KEY).await?.as_ref());
-        let record = record.filter(|record| !self.is_other_volume(VolumeId(record.volume_id)));
-        Ok(record.map(|record| Version(record.version)))
-    }
-
     /// Keeps the ancestry of `manifest` for the polls that find `etag` unchanged, if there can be an
     /// owner record. A manifest that does not say so can be older than the record.
     pub(crate) fn record_ancestry(&self, manifest: &Manifest, etag: &ETag) {

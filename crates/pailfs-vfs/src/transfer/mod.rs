@@ -10,6 +10,7 @@ mod database_name;
 mod export;
 mod follow;
 mod import;
+mod intact_version;
 mod join;
 mod output_file;
 mod promotion;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use pailfs_engine::format::{Format, Manifest, TableRef};
+use futures::{StreamExt, TryStreamExt, stream};
+use pailfs_engine::format::{Format, Manifest, ObjectId, TableRef};
 use pailfs_engine::{
     ChunkKey, Error, HistoryGap, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot,
     VersionSelector, Volume, Writer,
@@ -119,10 +120,30 @@ impl Recovery {
         let files = Namespace::decode(source.get_manifest())?;
         let later =
             Namespace { next_file_id: files.next_file_id + FILE_ID_GAP, ..Namespace::default() };
-        let create_source = |format| self.create_reset_source(source, files, &later, format);
+        let copied_objects = self.list_unprotected_objects(source, &files).await?;
+        let create_source = |format| ResetSource {
+            copied_objects,
+            ..self.create_reset_source(source, files, &later, format)
+        };
         let (writer, copied_bytes) =
             Writer::replace_lost_manifest(lost, source, create_source).await?;
         Ok((self.sessions.set_writer(writer), copied_bytes))
+    }
+
+    /// Returns the log objects of the `files` of `source`, unless it is a stored version. The lost manifest
+    /// can have expired a commit, whose objects a paused collector can then still delete.
+    async fn list_unprotected_objects(
+        &self,
+        source: &Snapshot,
+        files: &Namespace,
+    ) -> Result<BTreeSet<ObjectId>> {
+        let stored = self.sessions.volume.list_stored_versions().await?.versions;
+        if stored.iter().any(|stored| stored.get_version() == source.get_manifest().version) {
+            return Ok(BTreeSet::new());
+        }
+        let file_ids = Vec::from_iter(files.files.values().map(|file| file.id));
+        let entries = stream::iter(file_ids).flat_map(|file_id| source.scan_file(file_id));
+        entries.map_ok(|(_, chunk)| chunk.location.object_id).try_collect().await
     }
 
     /// Fails if an object is missing that the restore would copy from, before anyone is fenced.

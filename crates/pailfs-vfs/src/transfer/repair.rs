@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 
 use pailfs_engine::format::TableRef;
-use pailfs_engine::{
-    ChunkKey, Error, LostManifest, Priority, Reader, Snapshot, StoredVersion, Verification,
-};
+use pailfs_engine::{ChunkKey, Error, LostManifest, Reader, Snapshot, StoredVersion, Verification};
 
 use super::copy::CopyRecord;
-use super::repair_plan::{RepairPlan, ignore_damage};
+use super::intact_version::IntactVersionSearch;
+use super::repair_plan::RepairPlan;
 use super::verify::verify_snapshot;
 use super::{Progress, Recovery, VerifyReport};
 use crate::{Namespace, Result};
@@ -22,7 +21,7 @@ pub struct RepairReport {
     pub repaired_keys: BTreeSet<String>,
     /// The state afterwards.
     pub outcome: RepairOutcome,
-    /// If the volume is not intact, the newest stored version whose files are.
+    /// If the volume is not intact, the newest stored version or commit whose files are.
     pub intact_version: Option<StoredVersion>,
     /// Why named snapshots cannot be decoded. Each stops garbage collection until it is deleted.
     pub damaged_snapshots: Vec<Error>,
@@ -72,13 +71,13 @@ impl Recovery {
             None => self.repair_objects(fences_writer, &mut repaired_keys, progress).await?,
         };
         let stored = volume.list_stored_versions().await?;
-        let mut intact_version = None;
-        for candidate in stored.list_selectable().take_while(|_| !outcome.is_intact()) {
-            if self.has_intact_files(candidate, &verification, progress).await? {
-                intact_version = Some(candidate.clone());
-                break;
+        let intact_version = match outcome.is_intact() {
+            true => None,
+            false => {
+                let search = IntactVersionSearch::new(&self.sessions, verification);
+                Box::pin(search.find_newest(&stored, progress)).await?
             }
-        }
+        };
         Ok(RepairReport {
             repaired_keys,
             outcome,
@@ -166,20 +165,6 @@ impl Recovery {
         writer.commit_reset(&source).await?;
         Ok(true)
     }
-
-    /// Whether the files of `stored` can be read in full. `damage` is that of the newest version.
-    async fn has_intact_files(
-        &self,
-        stored: &StoredVersion,
-        damage: &Verification,
-        progress: &impl Progress,
-    ) -> Result<bool> {
-        let Some(snapshot) = self.sessions.open_stored(stored).await? else { return Ok(false) };
-        let is_intact = !shares_damage(&snapshot, damage).await?
-            && verify_snapshot(&snapshot, progress).await?.0.has_intact_files();
-        self.sessions.close_last_reader().await;
-        Ok(is_intact)
-    }
 }
 
 /// Stores those of the damaged `tables` that can be derived. Returns whether any could.
@@ -194,20 +179,4 @@ pub(super) async fn rebuild_tables(
             .any(|file| file.id == key.file_id && key.index < file.grid.count_chunks(file.size))
     };
     snapshot.rebuild_tables(tables, is_in_file).await
-}
-
-/// Whether `snapshot` has a table or a chunk of `damage`, which saves reading all of its chunks.
-async fn shares_damage(snapshot: &Snapshot, damage: &Verification) -> Result<bool> {
-    let manifest = snapshot.get_manifest();
-    let is_damaged = |id| damage.damaged_tables.iter().any(|table| table.object_id == id);
-    let keys: Vec<ChunkKey> = damage.damaged_chunks.keys().copied().collect();
-    let Some(chunks) = ignore_damage(snapshot.find_chunks(&keys, Priority::Foreground).await)?
-    else {
-        return Ok(true);
-    };
-    let shares_chunk = damage.damaged_chunks.values().zip(chunks).any(|(damaged, chunk)| {
-        chunk == Some(*damaged)
-            && !manifest.inline_objects.contains_key(&damaged.location.object_id)
-    });
-    Ok(shares_chunk || manifest.chunks.list_tables().any(|table| is_damaged(table.object_id)))
 }

@@ -1,4 +1,5 @@
-//! Finding intact copies of a version's damaged chunks and index entries in stored versions.
+//! Finding intact copies of a version's damaged chunks and index entries in stored versions, and in the
+//! commit window.
 //!
 //! A copy is used only if it provably has the same content: a chunk with the same hash, or the
 //! index entries of a file with the same id and revision.
@@ -10,7 +11,9 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use pailfs_engine::format::{ChunkRef, Layer, Manifest, ObjectId};
-use pailfs_engine::{ChunkKey, Error, Priority, ResetSource, Result, Snapshot, Verification};
+use pailfs_engine::{
+    ChunkKey, Error, Priority, ResetSource, Result, Snapshot, StoredVersion, Verification,
+};
 
 use super::sessions::Sessions;
 use crate::{FileRecord, Namespace};
@@ -27,6 +30,8 @@ pub(super) struct RepairPlan {
     /// The keys in `lost_ranges` whose entry is in a layer above the damaged table.
     known_keys: BTreeSet<ChunkKey>,
     replacements: BTreeMap<ChunkKey, ChunkRef>,
+    /// The key of each lost chunk with each object in which its copy is damaged too.
+    damaged_copies: BTreeSet<(ChunkKey, ObjectId)>,
     copied_objects: BTreeSet<ObjectId>,
 }
 
@@ -38,8 +43,20 @@ pub(super) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
     }
 }
 
+/// Whether one of `files` has the content of `file`.
+fn has_file(files: &BTreeMap<String, FileRecord>, file: &FileRecord) -> bool {
+    files.values().any(|other| (other.id, other.revision) == (file.id, file.revision))
+}
+
+/// Whether the key of a table of the chunk index is among `damaged_keys`.
+pub(super) fn has_damaged_table(manifest: &Manifest, damaged_keys: &BTreeSet<String>) -> bool {
+    let mut tables = manifest.chunks.list_tables();
+    tables.any(|table| damaged_keys.contains(&manifest.format_object_key(table.object_id)))
+}
+
 impl RepairPlan {
-    /// Searches the stored versions, newest first. Those that it uses stay open in `sessions`.
+    /// Searches the stored versions and then the commit window, newest first.
+    /// Those that it uses stay open in `sessions`.
     pub async fn build(
         sessions: &Sessions,
         snapshot: &Snapshot,
@@ -54,6 +71,7 @@ impl RepairPlan {
             lost_ranges: Vec::new(),
             known_keys: BTreeSet::new(),
             replacements: BTreeMap::new(),
+            damaged_copies: BTreeSet::new(),
             copied_objects: verification.damaged_objects.keys().filter_map(parse_key).collect(),
             manifest,
         };
@@ -63,19 +81,58 @@ impl RepairPlan {
             plan.add_lost_ranges(&intact, &table.keys).await?;
         }
         for stored in sessions.volume.list_stored_versions().await?.versions {
-            if plan.lost_chunks.is_empty() && plan.lost_ranges.is_empty() {
-                break;
-            }
-            let Some(source) = sessions.open_stored(&stored).await? else { continue };
-            let (files, count) =
-                (Namespace::decode(source.get_manifest())?.files, plan.replacements.len());
-            plan.recover_chunks(&source, &files).await?;
-            plan.recover_ranges(&source, &files).await?;
-            if plan.replacements.len() == count {
-                sessions.close_last_reader().await;
+            if plan.has_loss() {
+                plan.recover_from(sessions, &stored).await?;
             }
         }
+        plan.search_commit_window(sessions, verification).await?;
         Ok(plan)
+    }
+
+    fn has_loss(&self) -> bool {
+        !(self.lost_chunks.is_empty() && self.lost_ranges.is_empty())
+    }
+
+    async fn recover_from(&mut self, sessions: &Sessions, stored: &StoredVersion) -> Result<()> {
+        let Some(source) = sessions.open_stored(stored).await? else { return Ok(()) };
+        let (files, count) =
+            (Namespace::decode(source.get_manifest())?.files, self.replacements.len());
+        self.recover_chunks(&source, &files).await?;
+        self.recover_ranges(&source, &files).await?;
+        if self.replacements.len() == count {
+            sessions.close_last_reader().await;
+        }
+        Ok(())
+    }
+
+    /// The window can have 100,000 versions, so only one that has a copy gets a lease.
+    async fn search_commit_window(
+        &mut self,
+        sessions: &Sessions,
+        verification: &Verification,
+    ) -> Result<()> {
+        let mut damaged_keys = BTreeSet::from_iter(verification.damaged_objects.keys().cloned());
+        let mut manifests = pin!(sessions.volume.stream_commit_window());
+        while self.has_loss()
+            && let Some(manifest) = manifests.try_next().await?
+        {
+            if has_damaged_table(&manifest, &damaged_keys) {
+                continue;
+            }
+            let files = Namespace::decode(&manifest)?.files;
+            let source = Snapshot::new_unprotected(&sessions.volume, manifest.clone());
+            let copies = match self.find_copies(&source, &files).await {
+                Err(Error::Corrupt { key, .. }) => {
+                    damaged_keys.insert(key);
+                    continue;
+                }
+                copies => copies?,
+            };
+            if !copies.is_empty() || self.lost_ranges.iter().any(|lost| has_file(&files, &lost.0)) {
+                self.recover_from(sessions, &StoredVersion::Commit(Arc::new(manifest))).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Adds the parts of files in `keys` for which `intact` lacks an entry.
@@ -107,43 +164,63 @@ impl RepairPlan {
         self.replacements.insert(key, chunk);
     }
 
-    /// Replaces the lost chunks that `source` has at the same index of the same file.
-    async fn recover_chunks(
-        &mut self,
+    /// Returns the lost chunks that `source`, which has `files`, stores elsewhere, at the same index of the
+    /// same file.
+    async fn find_copies(
+        &self,
         source: &Snapshot,
         files: &BTreeMap<String, FileRecord>,
-    ) -> Result<()> {
+    ) -> Result<Vec<(ChunkKey, ChunkRef)>> {
         let mut file_pairs = BTreeSet::new();
         for (name, file) in &self.namespace.files {
             file_pairs.insert((file.id, file.id));
             file_pairs.extend(files.get(name).map(|source_file| (file.id, source_file.id)));
         }
 
+        let (mut copies, mut damage) = (Vec::new(), None);
         for (file_id, source_file_id) in file_pairs {
             let lost_chunks = self.lost_chunks.iter().filter(|(key, _)| key.file_id == file_id);
             let source_keys: Vec<_> = lost_chunks
                 .clone()
                 .map(|(key, _)| ChunkKey { file_id: source_file_id, ..*key })
                 .collect();
-            let found =
-                ignore_damage(source.find_chunks(&source_keys, Priority::Foreground).await)?;
-            let mut candidates = Vec::new();
-            for ((&key, lost), chunk) in lost_chunks.zip(found.into_iter().flatten()) {
-                let is_inline =
-                    source.get_manifest().inline_objects.contains_key(&lost.location.object_id);
-                let copy =
-                    chunk.filter(|chunk| chunk.hash == lost.hash && (chunk != lost || is_inline));
-                candidates.extend(copy.map(|chunk| Ok((key, chunk))));
+            let found = match source.find_chunks(&source_keys, Priority::Foreground).await {
+                Err(error @ Error::Corrupt { .. }) => {
+                    damage = Some(error);
+                    continue;
+                }
+                found => found?,
+            };
+            for ((&key, lost), chunk) in lost_chunks.zip(found) {
+                let is_copy = |chunk: &ChunkRef| {
+                    let object_id = chunk.location.object_id;
+                    let is_inline = source.get_manifest().inline_objects.contains_key(&object_id);
+                    let is_damaged =
+                        chunk == lost || self.damaged_copies.contains(&(key, object_id));
+                    chunk.hash == lost.hash && (is_inline || !is_damaged)
+                };
+                copies.extend(chunk.filter(is_copy).map(|chunk| (key, chunk)));
             }
-            let mut batches = pin!(source.download_entries(stream::iter(candidates)));
-            while let Some(batch) = batches.try_next().await? {
-                for ((key, chunk), content) in batch {
-                    if ignore_damage(content)?.is_some() {
-                        self.lost_chunks.remove(&key);
-                        // The object's trailing index can have another key for the chunk.
-                        self.copied_objects.insert(chunk.location.object_id);
-                        self.add_replacement(source, key, chunk);
-                    }
+        }
+        damage.filter(|_| copies.is_empty()).map_or(Ok(copies), Err)
+    }
+
+    /// Replaces the lost chunks whose copies in `source` are intact.
+    async fn recover_chunks(
+        &mut self,
+        source: &Snapshot,
+        files: &BTreeMap<String, FileRecord>,
+    ) -> Result<()> {
+        let copies = ignore_damage(self.find_copies(source, files).await)?.unwrap_or_default();
+        let mut batches = pin!(source.download_entries(stream::iter(copies.into_iter().map(Ok))));
+        while let Some(batch) = batches.try_next().await? {
+            for ((key, chunk), content) in batch {
+                if ignore_damage(content)?.is_none() {
+                    self.damaged_copies.insert((key, chunk.location.object_id));
+                } else if self.lost_chunks.remove(&key).is_some() {
+                    // The object's trailing index can have another key for the chunk.
+                    self.copied_objects.insert(chunk.location.object_id);
+                    self.add_replacement(source, key, chunk);
                 }
             }
         }
@@ -157,9 +234,7 @@ impl RepairPlan {
         files: &BTreeMap<String, FileRecord>,
     ) -> Result<()> {
         for (file, keys) in std::mem::take(&mut self.lost_ranges) {
-            let is_same_file =
-                |other: &FileRecord| (other.id, other.revision) == (file.id, file.revision);
-            let entries: Option<Vec<_>> = match files.values().any(is_same_file) {
+            let entries: Option<Vec<_>> = match has_file(files, &file) {
                 true => ignore_damage(source.scan_range(keys.clone()).try_collect().await)?,
                 false => None,
             };

@@ -96,7 +96,10 @@ pub(super) async fn verify_snapshot(
     Ok((report, verification))
 }
 
-async fn list_truncated_files(snapshot: &Snapshot, namespace: &Namespace) -> Result<Vec<String>> {
+pub(super) async fn list_truncated_files(
+    snapshot: &Snapshot,
+    namespace: &Namespace,
+) -> Result<Vec<String>> {
     let check_file = async |(name, record): (&String, &FileRecord)| {
         let read_range = async |range: Range<u64>| -> Result<Bytes> {
             let spans = record.grid.split_range(range);

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use pailfs_engine::{Options, Volume};
 use pailfs_store::{
     Backend, Condition, ETag, HostTime, ListCursor, ListPage, Object, ObjectInfo, Platform, Result,
-    Store, StoreError,
+    Store, StoreError, VolumeUrl,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -40,7 +40,14 @@ pub struct Bucket {
     pub read_errors: Mutex<BTreeMap<String, StoreError>>,
     /// The first GET of a key with this prefix starts an outage of this duration.
     pub outage_trigger: Mutex<Option<(String, Duration)>>,
+    /// Each PUT of a key with this prefix is refused.
+    pub refused_write_prefix: Mutex<Option<&'static str>>,
+    /// The wall clock of each process is 10 minutes behind, and a listing of the manifest takes 3 s.
+    pub has_slow_writer_clock: Mutex<bool>,
     outage_end: Mutex<Instant>,
+    url: VolumeUrl,
+    /// The other prefixes of the same bucket.
+    related_buckets: Mutex<BTreeMap<String, Arc<Bucket>>>,
     created_at: Instant,
     random_count: AtomicU64,
 }
@@ -57,7 +64,8 @@ impl Platform for Process {
 
     fn read_host_time(&self) -> HostTime {
         let monotonic = self.get_time();
-        HostTime { boot_id: "boot".into(), monotonic, wall: START_TIME + monotonic }
+        let lag = Duration::from_secs(600) * u32::from(*self.bucket.has_slow_writer_clock.lock());
+        HostTime { boot_id: "boot".into(), monotonic, wall: START_TIME + monotonic - lag }
     }
 
     fn generate_random(&self) -> u64 {
@@ -72,7 +80,15 @@ impl Platform for Process {
 impl Bucket {
     /// Buckets with different values of `seed` give their volumes different ids.
     pub fn new(seed: u64) -> Arc<Self> {
+        Self::with_prefix(seed, "volume")
+    }
+
+    fn with_prefix(seed: u64, prefix: &str) -> Arc<Self> {
         Arc::new(Self {
+            url: format!("s3://bucket/{prefix}").parse().unwrap(),
+            related_buckets: Mutex::default(),
+            refused_write_prefix: Mutex::default(),
+            has_slow_writer_clock: Mutex::default(),
             objects: Mutex::default(),
             read_errors: Mutex::default(),
             outage_trigger: Mutex::default(),
@@ -93,6 +109,11 @@ impl Bucket {
         let _guard = shutdown.drop_guard();
         let volume = Volume::new(Store::new(self.clone(), process), options, None, "host".into());
         Box::pin(work(&volume)).await
+    }
+
+    pub fn get_related_bucket(&self, prefix: &str) -> Arc<Self> {
+        let mut buckets = self.related_buckets.lock();
+        buckets.entry(prefix.into()).or_insert_with(|| Self::with_prefix(0, prefix)).clone()
     }
 
     pub fn list_keys(&self, prefix: &str) -> Vec<String> {
@@ -131,6 +152,14 @@ impl Bucket {
 
 #[async_trait]
 impl Backend for Bucket {
+    fn get_url(&self) -> Option<&VolumeUrl> {
+        Some(&self.url)
+    }
+
+    fn connect_volume(&self, url: VolumeUrl) -> Option<Arc<dyn Backend>> {
+        Some(self.get_related_bucket(&url.prefix))
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -157,6 +186,9 @@ impl Backend for Bucket {
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
         self.send_request().await?;
+        if self.refused_write_prefix.lock().is_some_and(|prefix| key.starts_with(prefix)) {
+            return Err(StoreError::Rejected(format!("HTTP 403 for {key}").into()));
+        }
         let mut objects = self.objects.lock();
         let satisfied_condition = Condition::from_object(objects.get(key).cloned());
         if ![Condition::Always, satisfied_condition].contains(condition) {
@@ -176,6 +208,9 @@ impl Backend for Bucket {
 
     async fn list(&self, prefix: &str, _: Option<&ListCursor>) -> Result<ListPage> {
         self.send_request().await?;
+        if prefix == "manifest" && *self.has_slow_writer_clock.lock() {
+            sleep(Duration::from_secs(3)).await;
+        }
         let describe_object = |(key, object): (&String, &Object)| ObjectInfo {
             key: key.clone(),
             size: object.body.len() as u64,

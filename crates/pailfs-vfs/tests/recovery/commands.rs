@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_engine::{Options, Reader, Snapshot, Version, VersionSelector, Volume, Writer};
-use pailfs_vfs::transfer::{CopySource, Progress, Recovery};
+use pailfs_vfs::transfer::{CopySource, Progress, Recovery, RepairReport, create_branch};
 use pailfs_vfs::{Namespace, Result, WritableDirectory};
+use tokio::time::sleep;
 
 use crate::bucket::Bucket;
 
@@ -53,9 +54,7 @@ async fn run_with_reader<T>(
 ) -> Result<T> {
     let reader = Reader::open_version(volume, selector).await?;
     let check_and_work = async {
-        if *selector == VersionSelector::Latest {
-            volume.check_readable_references(reader.get_head().snapshot.get_manifest()).await?;
-        }
+        volume.check_selected_version(reader.get_head().snapshot.get_manifest(), selector).await?;
         work(&reader).await
     };
     let result = check_and_work.await;
@@ -111,6 +110,50 @@ impl Bucket {
         };
         let run = async |volume: &_| run_with_reader(volume, &VersionSelector::Latest, copy).await;
         self.run_process(create_options(), run).await
+    }
+
+    /// Opens a writer, which commits each of `values` and is killed. Returns their versions.
+    pub async fn write_and_kill(self: &Arc<Self>, options: Options, values: &[u8]) -> Vec<Version> {
+        let write = async |volume: &Arc<Volume>| {
+            let (directory, mut versions) =
+                (WritableDirectory::open(volume).await.unwrap(), vec![]);
+            // The restore point of the writer's start has none of `values`.
+            sleep(Duration::from_secs(1)).await;
+            for &value in values {
+                versions.push(commit_value(&directory, value).await);
+            }
+            sleep(Duration::from_secs(1)).await;
+            versions
+        };
+        self.run_process(options, write).await
+    }
+
+    pub async fn create_branch(self: &Arc<Self>, prefix: &str) -> Result<()> {
+        let create = async |volume: &Arc<Volume>| {
+            let (reader, plan) = (Reader::open(volume).await?, volume.plan_branch(prefix).await?);
+            let result = create_branch(&reader.get_head(), &plan).await;
+            reader.close().await;
+            Ok(result.map(drop)?)
+        };
+        self.run_process(create_options(), create).await
+    }
+
+    pub async fn repair_volume(self: &Arc<Self>) -> Result<RepairReport> {
+        let repair = async |volume: &Arc<Volume>| {
+            let recovery = Recovery::new(volume);
+            let result = recovery.repair_volume(true, &NoProgress).await;
+            recovery.close().await;
+            result
+        };
+        self.run_process(create_options(), repair).await
+    }
+
+    pub async fn collect_garbage(self: &Arc<Self>) -> Result<()> {
+        let collect = async |volume: &Arc<Volume>| {
+            volume.release_unused_pins().await?;
+            Ok(volume.collect_garbage(false).await.map(drop)?)
+        };
+        self.run_process(create_options(), collect).await
     }
 
     /// Like `pailfs restore --allow-earlier --fence-writer`.

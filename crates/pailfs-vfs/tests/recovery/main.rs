@@ -5,3 +5,5 @@
 mod bucket;
 mod commands;
 mod copy;
+mod records;
+mod window;

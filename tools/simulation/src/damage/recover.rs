@@ -35,6 +35,7 @@ impl Damage {
             || match stored {
                 StoredVersion::Point(point) => point.key == self.key,
                 StoredVersion::Named(named) => self.key.contains(&named.name.to_string()),
+                StoredVersion::Commit(_) => false,
             }
     }
 }
@@ -108,12 +109,16 @@ async fn run_commands(
             }
         }
         world.count_event("repair that names a loss");
+        if matches!(report.intact_version, Some(StoredVersion::Commit(_))) {
+            world.count_event("repair that names a commit");
+        }
         *source.lock() = report.intact_version;
     }
     let Some(source) = source.lock().clone() else { return Ok(false) };
     let selector = match &source {
         StoredVersion::Named(named) => VersionSelector::Named(named.name.clone()),
         StoredVersion::Point(point) => VersionSelector::At(TimeSelector::Absolute(point.time)),
+        StoredVersion::Commit(manifest) => VersionSelector::Version(manifest.sync_version),
     };
     world.checker.lock().expect_restore(source.get_version());
     let check_gap = |gap| panic!("recovery: the time of {source} has a gap: {gap}");
