@@ -2,6 +2,7 @@
 
 import json
 import os
+import threading
 from collections import defaultdict
 from contextlib import suppress
 
@@ -23,6 +24,9 @@ class SqlServer:
 
     def check_access(self, path):
         return os.access(path, os.F_OK)
+
+    def start_background_query(self, query):
+        threading.Thread(target=self._connection.cursor().execute, args=[query]).start()
 
     def run_query(self, query, connection_index=0):
         """Returns the rows, in which a value that JSON lacks is a string."""

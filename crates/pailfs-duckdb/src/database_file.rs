@@ -10,12 +10,18 @@ use bytes::{Buf, Bytes};
 pub const HEADER_BYTES: u32 = 12_288;
 const DATABASE_HEADER_OFFSETS: [usize; 2] = [4_096, 8_192];
 const MAGIC_RANGE: Range<usize> = 8..12;
+const FILE_VERSION_OFFSET: usize = 12;
+/// The only file version that DuckDB 1.0 and 1.1 open. They ignore the storage version.
+const FIRST_FILE_VERSION: u64 = 64;
 const FLAGS_OFFSET: usize = 20;
 const ENCRYPTED_FLAG: u64 = 1;
 const ITERATION_OFFSET: usize = 8;
 const CATALOG_OFFSET: usize = 16;
 const FREE_LIST_OFFSET: usize = 24;
 pub(crate) const BLOCK_SIZE_OFFSET: usize = 40;
+const STORAGE_VERSION_OFFSET: usize = 56;
+/// DuckDB 1.2 to 1.5 refuse a database header with this storage version or a later one.
+const STORAGE_VERSION_2_0: u64 = 69;
 /// A metadata block is a checksum and this many slots. A slot starts with a pointer to the next.
 const SLOTS_PER_BLOCK: u64 = 64;
 const CHECKSUM_BYTES: u64 = 8;
@@ -50,6 +56,16 @@ pub fn is_database_header(header: &[u8]) -> bool {
 /// Whether the database that starts with `header` is encrypted.
 pub fn is_encrypted(header: &[u8]) -> bool {
     read_field(header, FLAGS_OFFSET).is_some_and(|flags| flags & ENCRYPTED_FLAG != 0)
+}
+
+/// Whether a release of DuckDB 1.x can open the unencrypted database that starts with `header`.
+pub fn is_readable_by_duckdb_1(header: &[u8]) -> bool {
+    let storage_version =
+        find_database_header(header).and_then(|own| read_field(own, STORAGE_VERSION_OFFSET));
+    storage_version.is_some_and(|version| {
+        version < STORAGE_VERSION_2_0
+            || read_field(header, FILE_VERSION_OFFSET) == Some(FIRST_FILE_VERSION)
+    })
 }
 
 pub(crate) fn read_field(bytes: &[u8], offset: usize) -> Option<u64> {

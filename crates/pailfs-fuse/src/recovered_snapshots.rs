@@ -1,5 +1,6 @@
 //! Shows a reader's database with its WAL applied, if stock DuckDB could replay that WAL wrongly.
-//! See journal/bugs/reader-mount-refuses-most-versions.md.
+//! That holds for every WAL of a database that DuckDB 1.x can open.
+//! See journal/bugs/reader-mount-refuses-most-versions.md and duckdb-1-reader-ignores-commits.md.
 //!
 //! Invariants:
 //!
@@ -110,13 +111,17 @@ impl Mount {
         database: &str,
     ) -> FuseResult<Option<Arc<OverlayFile>>> {
         let (mut is_needed, mut writer_alias) = (false, String::new());
+        let database_file = Handle::Snapshot(snapshot.namespace.files[database], snapshot.clone());
         for suffix in [WAL_SUFFIX, CHECKPOINT_WAL_SUFFIX] {
             let Some(record) = snapshot.namespace.files.get(&format!("{database}{suffix}")) else {
                 continue;
             };
             let file = Handle::Snapshot(*record, snapshot.clone());
             let stock = Replayer::Stock { is_checkpoint_wal: suffix == CHECKPOINT_WAL_SUFFIX };
-            if self.inspect_wal(&file, record.size, stock).await?.1.is_some() {
+            let (inspector, hazard) = self.inspect_wal(&file, record.size, stock).await?;
+            if hazard.is_some()
+                || !inspector.is_uncommitted && self.is_readable_by_duckdb_1(&database_file).await?
+            {
                 let (inspector, None) =
                     self.inspect_wal(&file, record.size, Replayer::Extension).await?
                 else {

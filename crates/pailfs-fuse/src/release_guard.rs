@@ -157,6 +157,9 @@ impl Mount {
         if ![MAGIC_READ, HEADER_PREFETCH].contains(&(offset, length)) {
             return Ok(());
         }
+        if (offset, length) == MAGIC_READ {
+            self.read_handles.record_magic_read(number);
+        }
         let request = self.release_guard.direct_opens.lock().get(&number).copied();
         let request = request.filter(|_| (offset, length) == MAGIC_READ);
         if let Some(History { direct_open: Some(open), .. }) =

@@ -8,11 +8,13 @@
 //! - A thread that has just opened a database does not find the WAL of another snapshot, or its
 //!   absence, as it would through a link that it has not resolved.
 //! - Unless the user accepts DuckDB's faults, a thread that has a database open cannot open a WAL
-//!   of it whose replay can give other values than the writer has.
+//!   of it whose replay can give other values than the writer has. If the thread may run DuckDB 1.x,
+//!   that is every WAL with a commit.
 
 use std::collections::BTreeMap;
 
 use fuser::{Errno, FileHandle};
+use pailfs_duckdb::database_file::{HEADER_BYTES, is_readable_by_duckdb_1};
 use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, is_wal_name, is_wal_of, strip_wal_suffix};
 use pailfs_duckdb::wal::{Hazard, Replayer, WalInspector};
 use pailfs_engine::FileId;
@@ -35,6 +37,8 @@ struct ReadHandle {
     thread_id: u32,
     /// Whether the open has followed a link that its next one can resolve to another snapshot.
     is_through_link: bool,
+    /// Whether it has had the read with which every DuckDB 1.x starts, and 2.0 with `TYPE duckdb`.
+    has_magic_read: bool,
     has_wal: bool,
     has_looked_up_wal: bool,
     /// The WALs of this file that the thread has not opened since.
@@ -48,6 +52,10 @@ pub(crate) struct ReadHandles(Mutex<BTreeMap<u64, ReadHandle>>);
 impl ReadHandles {
     pub fn record_release(&self, number: FileHandle) {
         self.0.lock().remove(&number.0);
+    }
+
+    pub fn record_magic_read(&self, number: FileHandle) {
+        self.0.lock().entry(number.0).and_modify(|handle| handle.has_magic_read = true);
     }
 
     /// Whether `file_id` is open read-only.
@@ -108,6 +116,20 @@ impl ReadHandles {
             .values()
             .any(|own| (own.directory, &*own.name, own.thread_id) == (directory, name, thread_id))
     }
+
+    /// Returns a handle through which `thread_id` may have opened the database `name` with DuckDB 1.x.
+    fn find_duckdb_1_handle(
+        &self,
+        directory: DataDirectory,
+        name: &str,
+        thread_id: u32,
+    ) -> Option<FileHandle> {
+        let is_match = |own: &ReadHandle| {
+            own.has_magic_read
+                && (own.directory, &*own.name, own.thread_id) == (directory, name, thread_id)
+        };
+        self.0.lock().iter().find(|(_, own)| is_match(own)).map(|(&number, _)| FileHandle(number))
+    }
 }
 
 impl Mount {
@@ -144,6 +166,7 @@ impl Mount {
                 file_id: record.id,
                 thread_id,
                 is_through_link: self.release_guard.is_opened_through_link(number),
+                has_magic_read: false,
                 has_wal: !unopened_wals.is_empty(),
                 has_looked_up_wal: false,
                 unopened_wals,
@@ -157,7 +180,11 @@ impl Mount {
             return Ok(());
         }
         let replayer = Replayer::Stock { is_checkpoint_wal: name.ends_with(CHECKPOINT_WAL_SUFFIX) };
-        match self.inspect_wal(handle, record.size, replayer).await?.1 {
+        let (inspector, hazard) = self.inspect_wal(handle, record.size, replayer).await?;
+        if hazard.is_none() && !inspector.is_uncommitted {
+            self.check_replaying_release(directory, database, thread_id).await?;
+        }
+        match hazard {
             Some(hazard) if !self.wait_for_release(|_| !is_replay()).await => {
                 // This one is why the mount has not applied the WAL itself.
                 let own_hazard =
@@ -173,6 +200,34 @@ impl Mount {
                 Ok(())
             }
         }
+    }
+
+    /// Fails if `thread_id` may have opened `database`, whose WAL has a commit, with DuckDB 1.x.
+    async fn check_replaying_release(
+        &self,
+        directory: DataDirectory,
+        database: &str,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let find_client = || self.read_handles.find_duckdb_1_handle(directory, database, thread_id);
+        if let Some(file) = find_client().and_then(|number| self.get_handle(number).ok())
+            && self.is_readable_by_duckdb_1(&file).await?
+            && !self.wait_for_release(|_| find_client().is_none()).await
+        {
+            return Err(self.refuse_use(&format!(
+                "to replay the WAL of {database:?} until the writer's next checkpoint, because \
+                 DuckDB 1.x can ignore its commits, and the mount could not apply it (the log has \
+                 the cause); DuckDB 2.0 can attach it without `TYPE duckdb`"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whether `file` is a database in a storage format of DuckDB 1.x.
+    pub(crate) async fn is_readable_by_duckdb_1(&self, file: &Handle) -> FuseResult<bool> {
+        let (length, client) = (HEADER_BYTES as usize, pailfs_vfs::Client::Internal);
+        let segments = self.read_file(file.clone(), 0, length, client).await?;
+        Ok(is_readable_by_duckdb_1(&segments.concat()))
     }
 
     /// Inspects the first `length` bytes of the WAL `file`. Also returns their first hazard.
