@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from e2e.support import write_file
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_4, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
 from reports.test_mount_sharing import WAL_NAME, mount, prefetch_header, run_and_close  # noqa: F401
 from reports.test_safe_mounts import REFUSED, check_refusal
@@ -42,7 +43,7 @@ def test_duckdb_1_cannot_write(mount, start_client, tmp_path, packages):
         check_opens_are_refused(directory)
 
     run_and_close(start_client(), links, "INSERT INTO items VALUES (2)")
-    client.open_database(mount.latest, read_only=True)
+    client.open_database(mount.latest.resolve(), read_only=True)
     assert client.run_query("FROM items") == [(1,), (2,)]
 
 
@@ -85,6 +86,33 @@ def test_duckdb_1_4_reads_only_by_a_resolved_path(
         assert count_items(reader, refresh_link.resolve(), options) == row_count
         for client in later_readers:
             assert count_items(client, refresh_link, options) == row_count
+
+
+@pytest.mark.parametrize("packages", [DUCKDB_1_4, DUCKDB_1_5, None])
+def test_read_only_attach_fails_once_its_writer_mount_is_fenced(
+    mount, start_mount, start_client, packages
+):
+    def attach_again(resolves_path=packages == DUCKDB_1_4):
+        directory = mount.latest.resolve() if resolves_path else mount.latest
+        attach = f"ATTACH OR REPLACE '{directory / DATABASE_NAME}' AS x (READ_ONLY)"
+        return reader.run_query(f"{attach}; FROM x.items")
+
+    writer, reader = start_client(), start_client(packages)
+    attach_database(writer, mount.latest, OLD_FORMAT).run_query(CREATE_ITEMS)
+    writer.close_database()
+    if packages == DUCKDB_1_4:
+        # Its next ATTACH of that path would make no system call.
+        with pytest.raises(QueryError, match=REFUSED):
+            attach_again(resolves_path=False)
+        check_refusal(mount, "realpath")
+    assert attach_again() == attach_again() == [(1,)]
+
+    successor = start_mount("successor", writer=True)
+    run_and_close(writer, successor.latest, "INSERT INTO items VALUES (2)")
+    with pytest.raises(OSError, match="Input/output error"):
+        write_file(mount.latest / "other", b"data")
+    with pytest.raises(QueryError, match="Input/output error"):
+        attach_again()
 
 
 @pytest.mark.parametrize("is_pid_isolated", [False, True])

@@ -5,7 +5,7 @@
 //! status.json                                      both roles
 //! freshness.json  refresh -> snapshots/<version>   reader
 //! snapshots -> snapshots-<mount id>                reader
-//! unavailable                                      reader, unlisted: the links' target on an error
+//! unavailable                                      both, unlisted: the links' target on an error
 //! ```
 
 mod adapter;

@@ -17,7 +17,7 @@ use crate::{Mount, Role};
 
 /// Longer than any link target. Programs use a link's size only to size their buffer.
 const LINK_SIZE: u64 = 32;
-/// The target of a reader's links while it has no snapshot to show. A link must always resolve to a
+/// The target of the links while the mount has no files to show. A link must always resolve to a
 /// directory: DuckDB otherwise keeps the unresolved path, and can open the database and its WAL in
 /// different snapshots.
 const UNAVAILABLE_NAME: &str = "unavailable";
@@ -95,7 +95,7 @@ impl Mount {
             (Node::Root, _) if name == SHUTDOWN_FILE_NAME => {
                 Ok(Node::Control(ControlFile::Shutdown))
             }
-            (Node::Root, Role::Reader(_)) if name == UNAVAILABLE_NAME => Ok(Node::Unavailable),
+            (Node::Root, _) if name == UNAVAILABLE_NAME => Ok(Node::Unavailable),
             // After ENOENT, a client of an earlier mount would take its WAL for absent.
             (Node::Root, _)
                 if name.starts_with(SNAPSHOTS_PREFIX) && name != self.format_snapshots_name() =>
@@ -178,10 +178,23 @@ impl Mount {
         })
     }
 
+    /// `ATTACH OR REPLACE` keeps an open database whose resolved path is unchanged, and sends no read
+    /// that could fail after a takeover. So while a file is open read-only, the link is checked
+    /// like a read. See journal/bugs/read-only-client-of-a-fenced-mount-stays-stale.md.
+    async fn choose_writer_target(&self, directory: &WritableDirectory) -> String {
+        if !self.config.accepts_duckdb_faults && !self.read_handles.is_empty() {
+            let result = directory.get_writer().wait_for_confirmation().await;
+            if self.record_read_error(result.map_err(Into::into)).is_err() {
+                return UNAVAILABLE_NAME.to_owned();
+            }
+        }
+        format!("writers/{}", format_writer_name(directory))
+    }
+
     pub(crate) async fn read_link(&self, node: Node) -> FuseResult<String> {
         let version = match (node, self.get_role()) {
             (Node::LatestLink, Role::Writer(directory)) => {
-                return Ok(format!("writers/{}", format_writer_name(directory)));
+                return Ok(self.choose_writer_target(directory).await);
             }
             (Node::SnapshotsLink, _) => return Ok(self.format_snapshots_name()),
             (Node::LatestLink | Node::RefreshLink, Role::Reader(snapshots)) => {

@@ -5,7 +5,7 @@
 //! Invariants, unless the user accepts DuckDB's faults:
 //!
 //! - DuckDB 1.x neither creates a database nor reads the header of one that it has opened for writing.
-//! - DuckDB reads no header in a snapshot that it has opened through an unresolved link, as 1.4 does.
+//! - DuckDB reads no header of a file that it has opened read-only through an unresolved link, as 1.4 does.
 //! - Outside the PID namespace, that takes two opens. After only one, and after the header's prefetch
 //!   by a DuckDB 2.0 that has preceded the mount, the lookup of a WAL through the link fails.
 
@@ -28,17 +28,18 @@ const LOOKUPS_PER_PATH: u32 = 2;
 const HISTORY_RETENTION: Duration = Duration::from_secs(600);
 
 /// A request that can precede an open.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum PathRequest {
     /// DuckDB 1.x calls `access`, `stat` and `open`. DuckDB 2.0 never calls `access`.
     Access,
-    /// A link to a snapshot is read by the `open` itself, or by a `realpath`, which makes more lookups.
+    /// A link to the files is read by the `open` itself, or by a `realpath`, which makes more lookups.
     ReadLink,
 }
 
-/// A thread's last [`PathRequest`].
+const PATH_REQUESTS: [PathRequest; 2] = [PathRequest::Access, PathRequest::ReadLink];
+
+/// A thread's last [`PathRequest`] of one kind.
 struct History {
-    request: PathRequest,
     requested_at: Duration,
     lookup_count: u32,
     /// The thread's last open, if that has directly followed a [`PathRequest`].
@@ -46,8 +47,8 @@ struct History {
 }
 
 impl History {
-    fn follows_access(&self) -> bool {
-        matches!(self.request, PathRequest::Access) && self.lookup_count <= 2 * LOOKUPS_PER_PATH
+    fn has_at_most_two_paths(&self) -> bool {
+        self.lookup_count <= 2 * LOOKUPS_PER_PATH
     }
 }
 
@@ -75,8 +76,8 @@ impl DirectOpen {
 
 #[derive(Default)]
 pub(crate) struct ReleaseGuard {
-    /// By thread id.
-    histories: Mutex<HashMap<u32, History>>,
+    /// By thread id and kind.
+    histories: Mutex<HashMap<(u32, PathRequest), History>>,
     /// The handles whose open has directly followed a request.
     direct_opens: Mutex<HashMap<FileHandle, PathRequest>>,
 }
@@ -84,17 +85,24 @@ pub(crate) struct ReleaseGuard {
 impl ReleaseGuard {
     /// Records a lookup of `thread_id` outside the root.
     pub fn record_lookup(&self, thread_id: u32) {
-        if let Some(history) = self.histories.lock().get_mut(&thread_id) {
-            history.lookup_count = history.lookup_count.saturating_add(1);
-            history.direct_open.iter_mut().for_each(DirectOpen::count_request);
+        for request in PATH_REQUESTS {
+            if let Some(history) = self.histories.lock().get_mut(&(thread_id, request)) {
+                history.lookup_count = history.lookup_count.saturating_add(1);
+                history.direct_open.iter_mut().for_each(DirectOpen::count_request);
+            }
         }
     }
 
     pub fn record_open(&self, number: FileHandle, access_mode: OpenAccMode, thread_id: u32) {
+        let request = match access_mode {
+            OpenAccMode::O_RDONLY => PathRequest::ReadLink,
+            OpenAccMode::O_RDWR => PathRequest::Access,
+            OpenAccMode::O_WRONLY => return,
+        };
         let mut histories = self.histories.lock();
-        let Some(history) = histories.get_mut(&thread_id) else { return };
-        let is_direct = match history.request {
-            PathRequest::Access => access_mode == OpenAccMode::O_RDWR && history.follows_access(),
+        let Some(history) = histories.get_mut(&(thread_id, request)) else { return };
+        let is_direct = match request {
+            PathRequest::Access => history.has_at_most_two_paths(),
             PathRequest::ReadLink => history.lookup_count == LOOKUPS_PER_PATH,
         };
         let previous_open = history.direct_open.take();
@@ -109,16 +117,17 @@ impl ReleaseGuard {
         // All threads outside the PID namespace have the id 0, so one match can be an accident of
         // their interleaving. DuckDB opens a database twice.
         if is_direct && (has_predecessor || thread_id != 0) {
-            self.direct_opens.lock().insert(number, history.request);
+            self.direct_opens.lock().insert(number, request);
         }
     }
 
     /// Whether `thread_id` has called `access`, and has resolved at most two paths since.
     pub fn follows_access(&self, thread_id: u32) -> bool {
-        self.histories.lock().get(&thread_id).is_some_and(History::follows_access)
+        let histories = self.histories.lock();
+        histories.get(&(thread_id, PathRequest::Access)).is_some_and(History::has_at_most_two_paths)
     }
 
-    /// Whether the open of `number` has read a link to a snapshot itself.
+    /// Whether the open of `number` has read a link to the files itself.
     pub fn is_opened_through_link(&self, number: FileHandle) -> bool {
         matches!(self.direct_opens.lock().get(&number), Some(PathRequest::ReadLink))
     }
@@ -130,20 +139,20 @@ impl ReleaseGuard {
 
 impl Mount {
     pub(crate) fn record_path_request(&self, request: PathRequest, thread_id: u32) {
-        if let (PathRequest::Access, Role::Writer(_)) | (PathRequest::ReadLink, Role::Reader(_)) =
+        if let (PathRequest::Access, Role::Writer(_)) | (PathRequest::ReadLink, _) =
             (request, self.get_role())
             && !self.config.accepts_duckdb_faults
         {
             let requested_at = self.get_volume().get_time();
             let mut histories = self.release_guard.histories.lock();
-            let previous = histories.remove(&thread_id);
+            let previous = histories.remove(&(thread_id, request));
             if previous.is_none() {
                 histories.retain(|_, own| requested_at < own.requested_at + HISTORY_RETENTION);
             }
             let mut direct_open = previous.and_then(|own| own.direct_open);
             direct_open.iter_mut().for_each(DirectOpen::count_request);
-            let history = History { request, requested_at, lookup_count: 0, direct_open };
-            histories.insert(thread_id, history);
+            let history = History { requested_at, lookup_count: 0, direct_open };
+            histories.insert((thread_id, request), history);
         }
     }
 
@@ -163,7 +172,7 @@ impl Mount {
         let request = self.release_guard.direct_opens.lock().get(&number).copied();
         let request = request.filter(|_| (offset, length) == MAGIC_READ);
         if let Some(History { direct_open: Some(open), .. }) =
-            self.release_guard.histories.lock().get_mut(&0)
+            self.release_guard.histories.lock().get_mut(&(0, PathRequest::ReadLink))
             && open.number == number
         {
             // A refused ATTACH looks up no WAL.
@@ -178,9 +187,9 @@ impl Mount {
 
     /// Fails if a DuckDB outside the PID namespace looks up a WAL through an unresolved link.
     pub(crate) fn check_wal_link(&self, thread_id: u32) -> FuseResult<()> {
-        let open = match self.release_guard.histories.lock().get_mut(&thread_id) {
+        let key = (thread_id, PathRequest::ReadLink);
+        let open = match self.release_guard.histories.lock().get_mut(&key) {
             Some(History {
-                request: PathRequest::ReadLink,
                 lookup_count: LOOKUPS_PER_PATH,
                 direct_open,
                 ..

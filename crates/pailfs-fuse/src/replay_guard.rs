@@ -58,6 +58,10 @@ impl ReadHandles {
         self.0.lock().entry(number.0).and_modify(|handle| handle.has_magic_read = true);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     /// Whether `file_id` is open read-only.
     pub fn has_file(&self, file_id: FileId) -> bool {
         self.0.lock().values().any(|handle| handle.file_id == file_id)
