@@ -206,27 +206,18 @@ def test_health_warns_before_a_client_loses_its_snapshot(snapshot_content, start
     assert get_health_state(mount) == (200, "ok")
 
 
-def test_status_shows_unsynced_bytes(start_mount, start_python):
+def test_status_shows_unsynced_bytes(start_mount):
     mount = start_mount("writer", writer=True, options=METRICS_OPTIONS)
-    # Each child of this process would close the file, and so start an idle publish.
-    process = start_python(f"""
-        stream = open({str(mount.latest / "data")!r}, "wb", buffering=0)
-        print(stream.write(os.urandom(1_000_000)))
-        input()
+    with (mount.latest / "data").open("wb", buffering=0) as stream:
+        stream.write(os.urandom(1_000_000))
+        unsynced_bytes = get_status(mount.mountpoint)["unsynced_bytes"]
+        assert unsynced_bytes >= 1_000_000
+        assert "unsynced" in run_successfully("status", mount.mountpoint)
+        lines = send_request(mount, "/metrics")[1].splitlines()
+        [sample] = [line for line in lines if line.startswith("pailfs_unsynced_bytes{")]
+        assert sample.endswith(f" {unsynced_bytes}")
         os.fsync(stream.fileno())
-        print("synced")
-        input()
-    """)
-    assert process.read_line() == "1000000"
-    unsynced_bytes = get_status(mount.mountpoint)["unsynced_bytes"]
-    assert unsynced_bytes >= 1_000_000
-    assert "unsynced" in run_successfully("status", mount.mountpoint)
-    lines = send_request(mount, "/metrics")[1].splitlines()
-    [sample] = [line for line in lines if line.startswith("pailfs_unsynced_bytes{")]
-    assert sample.endswith(f" {unsynced_bytes}")
-    process.send_line()
-    assert process.read_line() == "synced"
-    assert mount.get_status()["unsynced_bytes"] == 0
+        assert mount.get_status()["unsynced_bytes"] == 0
 
 
 @pytest.mark.emulator_only

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -164,7 +165,7 @@ def test_database_of_a_read_only_client_cannot_be_overwritten(
 
 
 def test_extension_reader_follows_copies_that_have_equal_headers(
-    mount, start_client, start_mount, start_python, open_reader, tmp_path
+    mount, start_client, start_mount, open_reader, tmp_path
 ):
     client, path = start_client(), mount.latest / DATABASE_NAME
     source, reader = tmp_path / DATABASE_NAME, None
@@ -180,18 +181,14 @@ def test_extension_reader_follows_copies_that_have_equal_headers(
         with cursor:
             assert cursor.execute("FROM items").fetchall() == [(n,) for n in range(row_count)]
 
-    # Until the copy is closed, each version has the old database. If this process had the file
-    # open, each of its children would close it.
-    source.write_bytes(template[:HEADER_BYTES])
-    process = start_python(f"""
-        file = open({str(path)!r}, "wb", buffering=0)
-        print(file.write(Path({str(source)!r}).read_bytes()))
-        input()
-    """)
-    assert process.read_line() == str(HEADER_BYTES)
-    write_file(mount.latest / "other", b"")
-    successor = start_mount("successor", writer=True)
-    assert run_and_close(client, successor.latest, "SELECT count(*) FROM items") == [(4,)]
+    # Until the copy is closed, each version has the old database.
+    with path.open("wb", buffering=0) as file:
+        file.write(template[:HEADER_BYTES])
+        write_file(mount.latest / "other", b"")
+        successor = start_mount("successor", writer=True)
+        assert run_and_close(client, successor.latest, "SELECT count(*) FROM items") == [(4,)]
+        with suppress(OSError):
+            file.close()
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])

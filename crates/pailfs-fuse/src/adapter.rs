@@ -430,9 +430,10 @@ impl Filesystem for Adapter {
         _: LockOwner,
         reply: ReplyEmpty,
     ) {
-        self.get_mount().guarded_handles.record_close(handle, request.pid());
+        let thread_id = request.pid();
+        self.get_mount().guarded_handles.record_close(handle, thread_id);
         self.run_request(|mount| async move {
-            let result = async { mount.get_handle(handle)?.flush().await };
+            let result = mount.close_descriptor(handle, thread_id);
             send_reply!(reply, mount.guard_result(result.await), () => reply.ok());
         });
     }

@@ -19,7 +19,7 @@ use crate::supervisor::HEARTBEAT_INTERVAL;
 use crate::{Mount, Role};
 
 impl Mount {
-    fn identify_file(&self, name: &str) -> MountedFile {
+    pub(crate) fn identify_file(&self, name: &str) -> MountedFile {
         MountedFile { device: self.device, name: name.to_owned() }
     }
 

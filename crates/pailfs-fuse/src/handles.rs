@@ -96,6 +96,9 @@ impl Mount {
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
             self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
         }
+        if is_writing && matches!(handle, Handle::Writable(_)) {
+            self.openers.record_open(number, thread_id);
+        }
         // Outside the PID namespace, a health check has the thread id of every DuckDB.
         if !matches!(handle, Handle::Control(..)) {
             self.release_guard.record_open(number, access_mode, thread_id);
@@ -132,6 +135,7 @@ impl Mount {
     }
 
     pub(crate) fn release_handle(&self, number: FileHandle) {
+        self.openers.record_release(number);
         self.read_write_handles.record_release(number);
         self.read_handles.record_release(number);
         self.guarded_handles.record_release(number);

@@ -17,6 +17,7 @@ mod database_replacement;
 mod error;
 mod handles;
 mod header_guard;
+mod inherited_descriptors;
 mod inodes;
 mod interrupts;
 mod lifecycle;

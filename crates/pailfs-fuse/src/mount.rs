@@ -14,6 +14,7 @@ use crate::MountConfig;
 use crate::attach_marker::AttachMarker;
 use crate::handles::Handle;
 use crate::header_guard::HeaderGuard;
+use crate::inherited_descriptors::Openers;
 use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
@@ -39,6 +40,7 @@ pub struct Mount {
     pub(crate) inodes: Mutex<InodeTable>,
     pub(crate) handles: Mutex<HashMap<u64, Handle>>,
     pub(crate) next_handle: AtomicU64,
+    pub(crate) openers: Openers,
     pub(crate) recovery_locks: RecoveryLocks,
     pub(crate) failed_recoveries: FailedRecoveries,
     pub(crate) restored_databases: RestoredDatabases,
@@ -77,6 +79,7 @@ impl Mount {
             inodes: Mutex::default(),
             handles: Mutex::default(),
             next_handle: AtomicU64::new(1),
+            openers: Openers::default(),
             recovery_locks: RecoveryLocks::default(),
             failed_recoveries: FailedRecoveries::default(),
             restored_databases: RestoredDatabases::default(),

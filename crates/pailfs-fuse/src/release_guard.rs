@@ -189,11 +189,9 @@ impl Mount {
     pub(crate) fn check_wal_link(&self, thread_id: u32) -> FuseResult<()> {
         let key = (thread_id, PathRequest::ReadLink);
         let open = match self.release_guard.histories.lock().get_mut(&key) {
-            Some(History {
-                lookup_count: LOOKUPS_PER_PATH,
-                direct_open,
-                ..
-            }) => direct_open.take_if(|open| open.is_unresolved_attach()),
+            Some(History { lookup_count: LOOKUPS_PER_PATH, direct_open, .. }) => {
+                direct_open.take_if(|open| open.is_unresolved_attach())
+            }
             _ => None,
         };
         match open.is_some_and(|open| self.get_handle(open.number).is_ok()) {
