@@ -1,5 +1,6 @@
 """An export leaves stock DuckDB no WAL to replay."""
 
+import fcntl
 import os
 import re
 import signal
@@ -18,7 +19,6 @@ from e2e.commands import (
     run_expecting_error,
     run_program,
     run_successfully,
-    start_command,
     start_program,
 )
 from testkit.mount import get_pailfs_binary, pause_process
@@ -117,18 +117,28 @@ def test_checkpoint_that_doubles_the_database_stays_within_the_bounds(
     writer.execute("CREATE TABLE t AS SELECT range AS i, hash(range) AS h FROM range(20_000_000)")
     writer.execute("CHECKPOINT; UPDATE t SET h = 0 WHERE i % 100_000 = 0")
     (directory := tmp_path / "out").mkdir()
-    process = start_command(cleanup, "export", url, directory / "x.db", "--memory-limit=32MiB")
-    peak_disk_bytes = peak_memory_kib = 0
-    while process.poll() is None:
+    # The command prints its result to a full pipe, so it cannot exit before the last sample.
+    read_end, write_end = os.pipe()
+    output = cleanup.enter_context(os.fdopen(read_end, "rb"))
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
+    command = [get_pailfs_binary(), "export", url, directory / "x.db", "--memory-limit=32MiB"]
+    process = cleanup.enter_context(subprocess.Popen(command, stdout=write_end))
+    cleanup.callback(process.kill)
+    os.close(write_end)
+    peak_disk_bytes, is_complete = 0, False
+    while not is_complete:
+        assert process.poll() is None
+        is_complete = (directory / "x.db").exists()
         # Otherwise `du` could count the same data in the temporary volume and in the result.
         pause_process(process.pid)
         usage = subprocess.run(["du", "-sB1", directory], capture_output=True).stdout
         os.kill(process.pid, signal.SIGCONT)
         time.sleep(0.01)
         peak_disk_bytes = max(peak_disk_bytes, int(usage.split()[0]))
-        if match := re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
-            peak_memory_kib = int(match[1])
-    assert process.returncode == 0
+    process_status = Path(f"/proc/{process.pid}/status").read_text()
+    peak_memory_kib = int(re.search(r"VmHWM:\s+(\d+)", process_status)[1])
+    assert b"exported" in output.read()
+    assert process.wait() == 0
     assert 0 < peak_disk_bytes < 2.5 * sum(get_status(url)["files"].values())
     assert 0 < peak_memory_kib < (32 + 128) * 1024
 

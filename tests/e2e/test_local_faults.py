@@ -7,15 +7,20 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from e2e.commands import start_command
 from e2e.support import count_rows, wait_until
 from extension.attachments import create_attach_function, fetch_row, get_status, kill_process  # noqa: F401
-from testkit.mount import get_pailfs_binary
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="mount and chown require root")
-# While the file that FAULT_MARKER names exists, fsync is slow and no thread can start.
+# While the file that FAULT_MARKER names exists, fsync is slow or blocks, or no thread can start.
 FAULT_LIBRARIES = {
     "fsync": """int fsync(int descriptor) {
         if (access(getenv("FAULT_MARKER"), F_OK) == 0) usleep(1100000);
+        return syscall(SYS_fsync, descriptor); }""",
+    "blocked_file_fsync": """int fsync(int descriptor) {
+        struct stat status;
+        int is_file = fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
+        while (is_file && access(getenv("FAULT_MARKER"), F_OK) == 0) usleep(10000);
         return syscall(SYS_fsync, descriptor); }""",
     "pthread_create": """int pthread_create(void *thread, void *options, void *run, void *data) {
         int (*create)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
@@ -29,7 +34,7 @@ def preload_fault(monkeypatch, tmp_path):
     """Replaces a C function in new processes. Returns the path of the fault's marker file."""
 
     def preload_function(name):
-        headers = ["dlfcn.h", "errno.h", "stdlib.h", "sys/syscall.h", "unistd.h"]
+        headers = ["dlfcn.h", "errno.h", "stdlib.h", "sys/stat.h", "sys/syscall.h", "unistd.h"]
         source = "".join(f"#include <{header}>\n" for header in headers) + FAULT_LIBRARIES[name]
         library = tmp_path / "fault.so"
         command = ["gcc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-xc", "-o", library, "-"]
@@ -160,12 +165,13 @@ def test_directory_volume_commits_on_a_slow_disk(attach, preload_fault, tmp_path
 
 
 @requires_root
-def test_staged_change_of_root_belongs_to_the_volumes_owner(attach, preload_fault, tmp_path):
+def test_staged_change_of_root_belongs_to_the_volumes_owner(
+    attach, preload_fault, cleanup, tmp_path
+):
     volume, owner_id = tmp_path / "volume", 65534
     attach("writer", writer=True, url=volume.as_uri()).close()
     os.chown(volume, owner_id, owner_id)
-    preload_fault("fsync").touch()
-    with subprocess.Popen([get_pailfs_binary(), "retention", volume.as_uri(), "1h"]) as command:
-        body = wait_until(lambda: next(volume.glob(".pailfs-staging/*/body"), None))
-        command.kill()
+    preload_fault("blocked_file_fsync").touch()
+    start_command(cleanup, "retention", volume.as_uri(), "1h")
+    body = wait_until(lambda: next(volume.glob(".pailfs-staging/*/body"), None))
     assert body.parent.stat().st_uid == owner_id

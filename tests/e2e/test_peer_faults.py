@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from e2e.frozen_clock import create_freeze_function  # noqa: F401
 from e2e.mock_peer import MockPeer, exchange_bytes, send_reply
 from e2e.peer_support import (
     BLOCK_BYTES,
@@ -184,10 +185,12 @@ def test_a_compressible_chunk_is_sent_compressed(store, writer_mount, start_peer
     assert get_peer_status(client)["hits"] > 0
 
 
-def test_idle_connections_do_not_delay_a_member(served_chunk, cleanup):
+def test_idle_connections_do_not_delay_a_member(freeze_clock, served_chunk, cleanup):
     daemon, member, request = served_chunk
     address = get_peer_status(daemon)["address"]
     host, port = address.split(":")
+    # No idle connection reaches its timeout of 3 s.
+    freeze_clock(daemon.pid)
     idle = []
     # In steps that fit the kernel's backlog, up to the daemon's limit of 256.
     for _ in range(4):

@@ -1,7 +1,6 @@
 """DuckDB's functions that describe tables and indexes, and the progress of an index build."""
 
-import time
-from concurrent.futures import ThreadPoolExecutor
+import re
 
 import duckdb
 import pytest
@@ -76,19 +75,16 @@ def test_reader_computes_the_key_of_an_index_that_it_has_not_loaded(attach, stoc
 @pytest.mark.parametrize(
     "statement", ["CREATE INDEX by_id ON items (id)", "ALTER TABLE items ADD PRIMARY KEY (id)"]
 )
-def test_index_build_reports_its_progress(attach, statement):
-    """With one thread, DuckDB updates the progress after every 50 chunks."""
+def test_index_build_reports_its_progress(attach, capfd, statement):
+    """With one thread, DuckDB updates the progress after every 50 chunks, and prints it."""
     writer = attach("writer", writer=True, config={"threads": 1}).execute("""
         CREATE TABLE items AS SELECT hash(range) AS id FROM range(3_000_000);
-        SET enable_progress_bar_print = false; SET progress_bar_time = 0
+        SET enable_progress_bar = true; SET enable_progress_bar_print = true;
+        SET progress_bar_time = 0
     """)
-    percentages = set()
-    with ThreadPoolExecutor() as pool:
-        build = pool.submit(writer.execute, statement)
-        while not build.done():
-            percentages.add(round(writer.query_progress()))
-            time.sleep(0.005)
-    build.result()
+    capfd.readouterr()
+    writer.execute(statement)
+    percentages = set(map(int, re.findall(r"(\d+)%", capfd.readouterr().out)))
     assert sum(0 < percentage < 100 for percentage in percentages) >= 3, percentages
 
 

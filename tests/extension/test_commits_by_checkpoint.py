@@ -133,13 +133,16 @@ def test_finished_update_does_not_block_a_schema_change(writer, attach):
     assert fetch_row(reader, f"SELECT ({TYPE_OF_VALUE}), value FROM state") == ("BIGINT", 1)
 
 
-def test_waiting_commits_share_one_checkpoint(writer, attach, executor):
+def test_waiting_commits_share_one_checkpoint(store, writer, attach, executor):
+    """Each of the transactions blocks a checkpoint until it commits."""
     cursors = [open_cursor(writer.execute(SETTLE)) for _ in range(4)]
     for index, cursor in enumerate(cursors):
         run_statement(cursor, f"BEGIN; CREATE MACRO get_{index}() AS {index}")
     [version] = fetch_row(writer, "SELECT pailfs_version('db')")
-    assert list(executor.map(run_statement, cursors, ["COMMIT"] * 4)) == [[]] * 4
-    assert fetch_row(writer, "SELECT pailfs_version('db')") == (version + 1,)
+    # This blocks a second checkpoint, and the idle publish of the WAL's removal.
+    with store.add_rule("pause", client="writer", method="PUT", key_contains="manifest", skip=1):
+        assert list(executor.map(run_statement, cursors, ["COMMIT"] * 4, timeout=60)) == [[]] * 4
+        assert fetch_row(writer, "SELECT pailfs_version('db')") == (version + 1,)
     assert fetch_row(attach("reader"), "SELECT get_0(), get_1(), get_2(), get_3()") == (0, 1, 2, 3)
 
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import duckdb
 import pytest
 
+from e2e.frozen_clock import create_freeze_function  # noqa: F401
 from e2e.support import wait_until
 from extension.attachments import (
     add_rules_for_stored_blocks,
@@ -50,7 +51,9 @@ def test_interrupted_commit_reports_its_outcome(store, attach, case, checkpoint_
 
 @pytest.mark.parametrize("next_step", ["client.execute('FROM items')", "time.sleep(60)"])
 @pytest.mark.parametrize("case", INSERTS)
-def test_sigint_follows_a_saved_commit(store, writer, start_python, tmp_path, case, next_step):
+def test_sigint_follows_a_saved_commit(
+    store, writer, freeze_clock, start_python, tmp_path, case, next_step
+):
     writer.close()
     process = start_python(f"""
         import signal, time
@@ -69,6 +72,8 @@ def test_sigint_follows_a_saved_commit(store, writer, start_python, tmp_path, ca
             print(outcome, "interrupt" in repr(error).lower())
     """)
     assert process.read_line() == "attached"
+    # SIGINT ends a commit that has waited for 1 s.
+    freeze_clock(process.pid)
     with store.add_rule("pause", **COMMITS) as rule:
         process.send_line()
         rule.wait_until_triggered()

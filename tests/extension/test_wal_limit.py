@@ -239,14 +239,23 @@ def test_chain_of_overlapping_transactions_keeps_the_limit(sql_writer):
 
 def test_old_write_transaction_can_commit_while_another_commit_waits(attach, sql_writer):
     """As in a parallel backfill. It runs for longer than a query could."""
-    connection = open_connection(sql_writer, "BEGIN; UPDATE items SET id = -1 WHERE id = 5")
+    has_updated, may_commit = threading.Event(), threading.Event()
+
+    def wait_for_release():
+        has_updated.set()
+        return may_commit.wait(60)
+
+    sql_writer.create_function("wait_for_release", wait_for_release, [], bool, side_effects=True)
+    # One call runs all statements, because a transaction that is idle for 5 s is cancelled.
+    script = "BEGIN; UPDATE items SET id = -1 WHERE id = 5; SELECT wait_for_release(); COMMIT"
     with ThreadPoolExecutor() as pool:
+        transaction = pool.submit(open_connection, sql_writer, script)
+        assert has_updated.wait(60)
         updates = pool.submit(open_connection, sql_writer, f"{UPDATE};" * COMMIT_COUNT)
-        deadline = time.monotonic() + 13
-        while time.monotonic() < deadline:
-            fetch_row(connection, "SELECT sleep_ms(100)")
-        assert not updates.done()
-        connection.commit()
+        has_finished = bool(wait([updates], timeout=13).done)
+        may_commit.set()
+        assert not has_finished
+        transaction.result()
         updates.result()
     wait_for_writer(reader := attach("reader"), sql_writer)
     query = "SELECT min(value), (SELECT min(id) FROM items) FROM counters"

@@ -31,7 +31,8 @@ def has_lease(cluster, process):
 
 
 def check_commands_wait_through_an_outage(cluster):
-    """The outage of each command begins with its second request."""
+    """The outage of each command begins with its second request for an object."""
+    session_request_count = int(cluster.store.kind == "express")
     source = cluster.directory / "empty.duckdb"
     duckdb.connect(source).close()
     commands = {
@@ -48,7 +49,7 @@ def check_commands_wait_through_an_outage(cluster):
     def run_command(name):
         if name in ("waiting-delete", "waiting-restore"):
             cluster.run_command("snapshot", "create", cluster.url, commands[name][-1])
-        with cluster.store.add_rule("reset", client=name, skip=1) as rule:
+        with cluster.store.add_rule("reset", client=name, skip=1 + session_request_count) as rule:
             process = cluster.start_command(name, *commands[name])
             rule.wait_until_triggered()
             time.sleep(OUTAGE_SECONDS)
