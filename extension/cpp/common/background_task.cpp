@@ -59,7 +59,7 @@ public:
 		auto started_at = std::chrono::steady_clock::now();
 		for (bool is_interrupted = false; !state_changed->wait_until(guard, get_deadline(), has_ended);) {
 			auto waited =
-			    NumericCast<uint64_t>((std::chrono::steady_clock::now() - started_at) / std::chrono::milliseconds(1));
+			    static_cast<uint64_t>((std::chrono::steady_clock::now() - started_at) / std::chrono::milliseconds(1));
 			// The check can take Python's lock, under which `fork` waits here.
 			guard.unlock();
 			is_interrupted = is_interrupted || (waiter == Waiter::CLIENT && is_wait_interrupted(waited));

@@ -200,9 +200,9 @@ impl CommitGate {
     /// Wakes the next holder of the permit, and the sync thread, if either can continue earlier.
     fn wake_next_threads(&self, state: &mut State) {
         let ticket = state.machine.find_next_holder();
-        ticket
-            .and_then(|ticket| state.ticket_signals.get(&ticket))
-            .map(|signal| signal.notify_one());
+        if let Some(signal) = ticket.and_then(|ticket| state.ticket_signals.get(&ticket)) {
+            signal.notify_one();
+        }
         let is_earlier = match (state.machine.get_sync_step(Instant::now()), state.sync_step) {
             (SyncStep::Wait, _) => false,
             (SyncStep::WaitUntil(new), SyncStep::WaitUntil(old)) => new < old,
