@@ -9,6 +9,7 @@ use object_store::ObjectStore;
 use object_store::azure::{AzureConfigKey, MicrosoftAzure, MicrosoftAzureBuilder};
 use object_store::client::HttpClient;
 
+use crate::azure_credentials::CachedCredentials;
 use crate::azure_listing::BlobLister;
 use crate::remote::{
     RemoteBackend, RemoteClient, SharedConnector, Transport, create_single_attempt_config,
@@ -33,8 +34,8 @@ struct Client {
     endpoint: String,
 }
 
-/// Configures a client for `url` from the `AZURE_*` variables.
-pub(crate) fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
+/// Configures a client for `url` from the `AZURE_*` variables, and loads the credentials.
+pub(crate) async fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
     let connection_string = env::var("AZURE_STORAGE_CONNECTION_STRING").unwrap_or_default();
     let fields: BTreeMap<_, _> =
         connection_string.split(';').filter_map(|field| field.trim().split_once('=')).collect();
@@ -72,11 +73,13 @@ pub(crate) fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
         }
     };
     parse_endpoint("BlobEndpoint, AZURE_STORAGE_SERVICE_ENDPOINT or account name", &endpoint)?;
-    let http = HttpClient::new(Transport::new(&endpoint, None)?);
+    let transport = HttpClient::new(Transport::new(&endpoint, None)?);
     let account = builder.get_config_value(&AzureConfigKey::AccountName).unwrap_or_default();
+    let builder = builder.with_endpoint(endpoint.clone()).with_container_name(&url.bucket);
+    let credentials = CachedCredentials::load(builder.clone(), transport).await?;
+    let http = HttpClient::new(credentials.clone());
     let objects = builder
-        .with_endpoint(endpoint.clone())
-        .with_container_name(&url.bucket)
+        .with_credentials(Arc::new(credentials))
         .with_http_connector(SharedConnector(http.clone()))
         .with_retry(create_single_attempt_config())
         .build()
