@@ -72,3 +72,14 @@ def test_probe_finds_non_atomic_conditions_under_a_limit_for_each_key(store, ope
     with pytest.raises(Exception, match="condition of a PUT atomically"):
         open_writer()
     assert store.list_objects("volume/manifest") == {}
+
+
+@pytest.mark.emulator_only
+def test_user_can_vouch_for_a_store_whose_limit_hides_each_race(
+    store, start_gateway, open_writer, monkeypatch
+):
+    """The gateway buffers each body, so the store counts both racers of a pair together."""
+    store.set_network(key_write_rate=1)
+    start_gateway(lambda request: forward_request(request, store.get_endpoint()))
+    monkeypatch.setenv("PAILFS_ASSUME_ATOMIC_CONDITIONS", "true")
+    assert count_rows(open_writer().execute("CREATE TABLE items AS SELECT 1")) == 1

@@ -120,6 +120,12 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
+    /// Whether the service or the user guarantees atomic conditions, so that a probe which finds no
+    /// fault need not be conclusive.
+    fn guarantees_atomic_conditions(&self) -> bool {
+        false
+    }
+
     /// Sets whether `If-Match` omits the ETag's quotation marks, as Ceph 16 requires.
     fn set_omits_etag_quotes(&self, _omits_quotes: bool) {}
 

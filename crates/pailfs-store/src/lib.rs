@@ -22,6 +22,7 @@ mod limiter;
 mod platform;
 mod priority;
 mod probe;
+mod probe_evidence;
 #[cfg(test)]
 mod probe_tests;
 mod progress;

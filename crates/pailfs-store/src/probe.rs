@@ -5,14 +5,17 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{join, join_all, join3, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::probe_evidence::{ProbeEvidence, RaceKind, is_lost_race};
 use crate::remote::body::delay_request_body;
-use crate::{Condition, ETag, FailureKind, Object, Result, RetryPolicy, Store, StoreError};
+use crate::retry::MIN_THROTTLING_TIMEOUT;
+use crate::{Condition, ETag, Object, Result, RetryPolicy, Store, StoreError};
 
 /// Holds short-lived objects only. One that outlives its process can be deleted.
 pub const PROBE_PREFIX: &str = "probes/";
@@ -26,6 +29,10 @@ const PACED_RACER_COUNT: usize = 2;
 const RACER_BODY_BYTES: usize = 16 << 10;
 /// The time between two writes that a limit of one write a second to a key admits.
 const KEY_WRITE_INTERVAL: Duration = Duration::from_millis(1050);
+/// Each round adds this to [`KEY_WRITE_INTERVAL`], so that jitter cannot hide the races of all rounds.
+const INTERVAL_INCREMENT: Duration = Duration::from_millis(250);
+const MAX_INTERVAL_INCREMENT_COUNT: u32 = 3;
+const ROUND_BACKOFF: Duration = Duration::from_millis(100);
 /// The time from the headers of the second racer of a spaced race to its body.
 const SPACED_BODY_DELAY: Duration = Duration::from_millis(100);
 const SPACED_RACER_TIMEOUT: Duration = Duration::from_secs(6);
@@ -41,6 +48,26 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(45);
 pub(crate) struct ProbeDeletes {
     tasks: TaskTracker,
     last_error: Mutex<Option<StoreError>>,
+}
+
+/// One run of all races.
+struct ProbeRound<'a> {
+    evidence: &'a ProbeEvidence,
+    /// Cancelled by a throttled racer, which starts the spaced races.
+    throttling: CancellationToken,
+    /// The time between the two racers of a spaced race.
+    interval: Duration,
+    /// Whether the simultaneous races are omitted, whose retries use up a low request rate.
+    is_spaced_only: bool,
+}
+
+/// What the replies to the racers of one simultaneous race have been.
+#[derive(Default)]
+struct RaceState {
+    has_winner: AtomicBool,
+    has_loser: AtomicBool,
+    /// Whether a request has lost that was sent before the winner's reply.
+    has_overlapping_loser: AtomicBool,
 }
 
 fn describe_rejection(header: &str, racer_count: usize) -> StoreError {
@@ -127,25 +154,65 @@ impl Store {
         Ok(probe.modified_at)
     }
 
-    /// Races conditional writes, and fails unless exactly one of them wins.
+    /// Races conditional writes, and fails unless exactly one of them wins. Repeats the races while
+    /// throttling or failures leave them inconclusive.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
+        let result = self.repeat_rounds().await;
+        if result.is_err() {
+            self.backend.set_omits_etag_quotes(false);
+            drop(self.wait_for_probe_deletes().await);
+        }
+        result
+    }
+
+    async fn repeat_rounds(&self) -> Result<()> {
+        let (evidence, started_at) = (ProbeEvidence::default(), Instant::now());
+        let (mut round_count, mut is_spaced_only) = (0, false);
+        loop {
+            let interval = KEY_WRITE_INTERVAL
+                + INTERVAL_INCREMENT * MAX_INTERVAL_INCREMENT_COUNT.min(round_count);
+            let throttling = CancellationToken::new();
+            let round = ProbeRound { evidence: &evidence, throttling, interval, is_spaced_only };
+            self.run_round(&round).await?;
+            is_spaced_only = round.throttling.is_cancelled() && !is_spaced_only;
+            if evidence.is_conclusive() || self.backend.guarantees_atomic_conditions() {
+                return Ok(());
+            }
+            evidence.check_testability()?;
+            round_count += 1;
+            // A pause of this process can use up the time in one round.
+            if round_count > MAX_INTERVAL_INCREMENT_COUNT
+                && started_at.elapsed() > MIN_THROTTLING_TIMEOUT
+            {
+                return Err(evidence.describe_timeout());
+            }
+            sleep(ROUND_BACKOFF).await;
+        }
+    }
+
+    /// Fails if a race has shown a fault.
+    async fn run_round(&self, round: &ProbeRound<'_>) -> Result<()> {
         // Each race has its own key, since some stores accept only one write a second to a key.
         let mut keys = Vec::new();
         let probe = self.with_probe_writes();
         let store = probe.with_opening_policy();
-        let throttling = CancellationToken::new();
+        let throttling = &round.throttling;
         let has_ended = CancellationToken::new();
         let run_races = async {
             let _guard = has_ended.clone().drop_guard();
+            if round.is_spaced_only {
+                throttling.cancel();
+                return Ok(());
+            }
             tokio::select! {
                 biased;
                 () = self.executor.key_pacer.wait_until_enabled() => throttling.cancel(),
-                result = store.run_races(&mut keys, RACE_COUNT, RACER_COUNT, &throttling) => {
+                result = store.run_races(&mut keys, RACE_COUNT, RACER_COUNT, round) => {
                     return result;
                 }
             }
             // Paced racers do not overlap. They test the conditions, and the spaced races their atomicity.
-            store.run_races(&mut keys, 1, PACED_RACER_COUNT, &throttling).await
+            store.run_races(&mut keys, 1, PACED_RACER_COUNT, round).await
         };
         let mut spaced_keys = Vec::new();
         let run_spaced_races = async {
@@ -154,30 +221,22 @@ impl Store {
                 () = throttling.cancelled() => {}
                 () = has_ended.cancelled() => return Ok(()),
             }
-            spaced_keys.extend((0..3).map(|_| self.generate_probe_key()));
-            let race_creations = |key, body_gap| {
-                store.race_spaced_writes(key, &Condition::IfAbsent, "If-None-Match", body_gap)
-            };
-            let (creation, replacement, slow_creation) = join3(
-                race_creations(&spaced_keys[0], Duration::ZERO),
-                store.race_spaced_replacements(&spaced_keys[1], &throttling),
-                // For a store that checks the condition at the headers, and counts the request later.
-                race_creations(&spaced_keys[2], KEY_WRITE_INTERVAL),
-            )
-            .await;
-            creation.and(replacement).and(slow_creation)
+            spaced_keys.extend((0..4).map(|_| self.generate_probe_key()));
+            let kinds = [RaceKind::Spaced, RaceKind::Nested];
+            let races = (spaced_keys.chunks(2).zip(kinds)).map(|(keys, kind)| {
+                join(
+                    store.race_spaced_writes(&keys[0], &Condition::IfAbsent, kind, round),
+                    store.race_spaced_replacements(&keys[1], kind, round),
+                )
+            });
+            join_all(races).await.into_iter().try_for_each(|results| results.0.and(results.1))
         };
         // With its own type, this future would exceed the compiler's depth limit in its callers.
         let races = join(run_races, run_spaced_races).boxed();
         let (result, spaced_result): (Result<()>, _) = races.await;
         keys.append(&mut spaced_keys);
         probe.start_probe_delete(keys);
-        let result = result.and(spaced_result);
-        if result.is_err() {
-            self.backend.set_omits_etag_quotes(false);
-            drop(self.wait_for_probe_deletes().await);
-        }
-        result
+        result.and(spaced_result)
     }
 
     /// See [`Self::accepts_match_of_missing_key`].
@@ -205,13 +264,13 @@ impl Store {
         keys: &mut Vec<String>,
         race_count: usize,
         racer_count: usize,
-        throttling: &CancellationToken,
+        round: &ProbeRound<'_>,
     ) -> Result<()> {
         let first_index = keys.len();
         keys.extend((0..2 * race_count).map(|_| self.generate_probe_key()));
         let (creation_keys, replacement_keys) = keys[first_index..].split_at(race_count);
-        let race_creations = |key| self.race_creations(key, racer_count, throttling);
-        let race_replacements = |key| self.race_replacements(key, racer_count, throttling);
+        let race_creations = |key| self.race_creations(key, racer_count, round);
+        let race_replacements = |key| self.race_replacements(key, racer_count, round);
         let (creations, replacements) = join(
             join_all(creation_keys.iter().map(String::as_str).map(race_creations)),
             join_all(replacement_keys.iter().map(String::as_str).map(race_replacements)),
@@ -224,10 +283,10 @@ impl Store {
         &self,
         key: &str,
         racer_count: usize,
-        throttling: &CancellationToken,
+        round: &ProbeRound<'_>,
     ) -> Result<ETag> {
         let etag = self
-            .race_writes(key, &Condition::IfAbsent, "If-None-Match", racer_count, throttling)
+            .race_writes(key, &Condition::IfAbsent, "If-None-Match", racer_count, round)
             .await?;
         etag.ok_or_else(|| describe_rejection("If-None-Match", racer_count))
     }
@@ -236,51 +295,63 @@ impl Store {
         &self,
         key: &str,
         racer_count: usize,
-        throttling: &CancellationToken,
+        round: &ProbeRound<'_>,
     ) -> Result<()> {
-        let condition = Condition::IfMatch(self.race_creations(key, 1, throttling).await?);
-        if self.race_writes(key, &condition, "If-Match", racer_count, throttling).await?.is_some() {
+        let condition = Condition::IfMatch(self.race_creations(key, 1, round).await?);
+        if self.race_writes(key, &condition, "If-Match", racer_count, round).await?.is_some() {
             return Ok(());
         }
         self.backend.set_omits_etag_quotes(true);
-        let etag = self.race_writes(key, &condition, "If-Match", racer_count, throttling).await?;
+        let etag = self.race_writes(key, &condition, "If-Match", racer_count, round).await?;
         etag.map(drop).ok_or_else(|| describe_rejection("If-Match", racer_count))
     }
 
     async fn race_spaced_replacements(
         &self,
         key: &str,
-        throttling: &CancellationToken,
+        kind: RaceKind,
+        round: &ProbeRound<'_>,
     ) -> Result<()> {
-        let condition = Condition::IfMatch(self.race_creations(key, 1, throttling).await?);
-        sleep(KEY_WRITE_INTERVAL).await;
-        self.race_spaced_writes(key, &condition, "If-Match", Duration::ZERO).await
+        let condition = Condition::IfMatch(self.race_creations(key, 1, round).await?);
+        sleep(round.interval).await;
+        self.race_spaced_writes(key, &condition, kind, round).await
     }
 
     /// A store that admits one write a second to a key throttles all simultaneous racers but one.
-    /// These two start a second apart, and overlap because the first sends its body `body_gap` after
+    /// These two start a second apart, and overlap because the first sends its body no earlier than
     /// the second. They are not retried, since a retry would be in no race.
     async fn race_spaced_writes(
         &self,
         key: &str,
         condition: &Condition,
-        header: &str,
-        body_gap: Duration,
+        kind: RaceKind,
+        round: &ProbeRound<'_>,
     ) -> Result<()> {
-        let body_time = Instant::now() + KEY_WRITE_INTERVAL + SPACED_BODY_DELAY;
+        if round.evidence.has_conclusive_race(condition, kind) {
+            return Ok(());
+        }
+        let body_time = Instant::now() + round.interval + SPACED_BODY_DELAY;
+        let body_gap = if kind == RaceKind::Nested { round.interval } else { Duration::ZERO };
         let try_write = async |delay, body_time| {
             sleep(delay).await;
             let write = self.backend.put(key, self.generate_racer_body(), condition);
-            let reply = timeout(SPACED_RACER_TIMEOUT, delay_request_body(body_time, write)).await;
-            matches!(reply, Ok(Ok(_)))
+            let deadline = body_time + SPACED_RACER_TIMEOUT;
+            let reply = timeout_at(deadline, delay_request_body(body_time, write)).await;
+            reply.unwrap_or_else(|_| {
+                let cause = format!("no reply within {SPACED_RACER_TIMEOUT:?}");
+                Err(StoreError::Unreachable(cause.into()))
+            })
         };
         let first_write = try_write(Duration::ZERO, body_time + body_gap);
-        let successes = join(first_write, try_write(KEY_WRITE_INTERVAL, body_time)).await;
+        let results: [_; 2] = join(first_write, try_write(round.interval, body_time)).await.into();
         self.executor.key_pacer.record_attempt(self.describe_keys(&[key.into()]), Duration::ZERO);
-        match successes {
-            (true, true) => Err(describe_race(2, 2, &describe_non_atomic_condition(header))),
-            _ => Ok(()),
+        if results.iter().all(Result::is_ok) {
+            let header =
+                if *condition == Condition::IfAbsent { "If-None-Match" } else { "If-Match" };
+            return Err(describe_race(2, 2, &describe_non_atomic_condition(header)));
         }
+        round.evidence.record_pair(condition, kind, &results);
+        Ok(())
     }
 
     /// Returns the ETag of the only write that succeeded, or `None` if none did.
@@ -290,22 +361,25 @@ impl Store {
         condition: &Condition,
         header: &str,
         racer_count: usize,
-        throttling: &CancellationToken,
+        round: &ProbeRound<'_>,
     ) -> Result<Option<ETag>> {
         let bodies: Vec<Bytes> = (0..racer_count).map(|_| self.generate_racer_body()).collect();
-        let has_loser = AtomicBool::new(false);
-        let racers =
-            bodies.iter().map(|body| self.try_write(key, body, condition, &has_loser, throttling));
+        let race = RaceState::default();
+        let racers = bodies.iter().map(|body| self.try_write(key, body, condition, &race, round));
         let mut winners: Vec<ETag> = try_join_all(racers).await?.into_iter().flatten().collect();
         if winners.len() > 1 {
-            let (body, has_loser) = (self.generate_racer_body(), AtomicBool::new(false));
-            let fault = match self.try_write(key, &body, condition, &has_loser, throttling).await? {
+            let (body, race) = (self.generate_racer_body(), RaceState::default());
+            let fault = match self.try_write(key, &body, condition, &race, round).await? {
                 Some(_) => format!("ignores the {header} condition of a PUT"),
                 None => describe_non_atomic_condition(header),
             };
             return Err(describe_race(winners.len(), racer_count, &fault));
         }
         if let Some(etag) = winners.pop() {
+            // Under a limit for each key, a racer can lose only after the winner's write.
+            if race.has_overlapping_loser.into_inner() && self.get_key_write_interval().is_zero() {
+                round.evidence.record_conclusive_race(condition, RaceKind::Simultaneous);
+            }
             return Ok(Some(etag));
         }
         // The winner's reply may have been lost, and its retry refused.
@@ -318,26 +392,36 @@ impl Store {
         pattern.repeat(RACER_BODY_BYTES / pattern.len()).into()
     }
 
-    /// Returns `None` if the write has lost, or is throttled once the race `has_loser`. Its retry
+    /// Returns `None` if the write has lost, or is throttled once the `race` has a loser. Its retry
     /// would be in no race, and some stores accept only one write a second to a key.
-    /// A throttled attempt cancels `throttling`, which starts the spaced races.
     async fn try_write(
         &self,
         key: &str,
         body: &Bytes,
         condition: &Condition,
-        has_loser: &AtomicBool,
-        throttling: &CancellationToken,
+        race: &RaceState,
+        round: &ProbeRound<'_>,
     ) -> Result<Option<ETag>> {
         let send = || async {
+            let is_overlapping = !race.has_winner.load(Relaxed);
+            // All racers start before a backend that never waits has answered the first.
+            yield_now().await;
             let result = self.send_put(key, body.clone(), condition).await;
-            // S3 answers 409 to racers that have overlapped, which needs no spaced race.
-            if matches!(&result, Err(StoreError::Throttled(failure)) if failure.kind != Some(FailureKind::Conflict))
-            {
-                throttling.cancel();
+            match &result {
+                Ok(_) => race.has_winner.store(true, Relaxed),
+                // S3 answers 409 to racers that have overlapped, which needs no spaced race.
+                Err(error) if is_lost_race(error) => {
+                    race.has_overlapping_loser.fetch_or(is_overlapping, Relaxed);
+                }
+                Err(error) => {
+                    round.evidence.record_error(error);
+                    if matches!(error, StoreError::Throttled(_)) {
+                        round.throttling.cancel();
+                    }
+                }
             }
             match result {
-                Err(StoreError::Throttled(_)) if has_loser.load(Relaxed) => {
+                Err(StoreError::Throttled(_)) if race.has_loser.load(Relaxed) => {
                     Err(StoreError::PreconditionFailed(key.into()))
                 }
                 result => result,
@@ -345,7 +429,7 @@ impl Store {
         };
         match self.execute_write(key, body.len() as u64, send).await {
             Err(StoreError::PreconditionFailed(_)) => {
-                has_loser.store(true, Relaxed);
+                race.has_loser.store(true, Relaxed);
                 Ok(None)
             }
             result => result.map(Some),

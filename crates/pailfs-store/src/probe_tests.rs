@@ -89,17 +89,54 @@ enum PutStep {
     Write,
 }
 
-/// Admits one write a second to a key. Its conditions are atomic only if `check_step` is `Write`.
+/// Admits one write a second to a key, if it has a `count_step`. Its conditions are atomic only if `check_step` is `Write`.
 struct LimitedBackend {
-    count_step: PutStep,
+    count_step: Option<PutStep>,
     check_step: PutStep,
+    /// Whether `If-None-Match` is atomic regardless of `check_step`.
+    is_creation_atomic: bool,
+    is_guaranteed: bool,
+    /// Before this time, a PUT that overlaps another of its key fails with this error.
+    faulty_until: Option<(Instant, StoreError)>,
     etags: Mutex<HashMap<String, ETag>>,
     ready_times: Mutex<HashMap<String, Instant>>,
+    /// When the last admitted PUT of each key ends.
+    end_times: Mutex<HashMap<String, Instant>>,
 }
 
 impl LimitedBackend {
+    fn new(count_step: Option<PutStep>, check_step: PutStep) -> Self {
+        Self {
+            count_step,
+            check_step,
+            is_creation_atomic: false,
+            is_guaranteed: false,
+            faulty_until: None,
+            etags: Mutex::default(),
+            ready_times: Mutex::default(),
+            end_times: Mutex::default(),
+        }
+    }
+
+    async fn run_probe(self) -> String {
+        let store = Store::new(Arc::new(self), create_platform(0));
+        format!("{:?}", store.probe_conditional_writes().await)
+    }
+
+    /// Returns the fault of a PUT that ends at `end_time`. Its reply follows that of the other PUT.
+    async fn inject_fault(&self, key: &str, end_time: Instant) -> Result<()> {
+        let fault = self.faulty_until.as_ref().filter(|(time, _)| Instant::now() < *time);
+        let other_end_time = self.end_times.lock().get(key).copied();
+        if let Some((_, error)) = fault.filter(|_| other_end_time > Some(Instant::now())) {
+            sleep(LATENCY * 2).await;
+            return Err(error.clone());
+        }
+        self.end_times.lock().insert(key.into(), end_time);
+        Ok(())
+    }
+
     fn run_step(&self, step: PutStep, key: &str, condition: &Condition) -> Result<()> {
-        if step == self.count_step {
+        if Some(step) == self.count_step {
             let (mut ready_times, now) = (self.ready_times.lock(), Instant::now());
             if ready_times.get(key).is_some_and(|time| *time > now) {
                 return Err(StoreError::from_key_refusal("HTTP 429"));
@@ -107,7 +144,8 @@ impl LimitedBackend {
             ready_times.insert(key.into(), now + Duration::from_secs(1));
         }
         let etag = self.etags.lock().get(key).cloned();
-        if step == self.check_step
+        let is_atomic = self.is_creation_atomic && *condition == Condition::IfAbsent;
+        if step == if is_atomic { PutStep::Write } else { self.check_step }
             && *condition != etag.map_or(Condition::IfAbsent, Condition::IfMatch)
         {
             return Err(StoreError::PreconditionFailed(key.into()));
@@ -123,8 +161,10 @@ impl Backend for LimitedBackend {
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
+        let body_time = find_body_start_time().unwrap_or_else(Instant::now);
+        self.inject_fault(key, body_time + LATENCY).await?;
         self.run_step(PutStep::Headers, key, condition)?;
-        sleep_until(find_body_start_time().unwrap_or_else(Instant::now)).await;
+        sleep_until(body_time).await;
         self.run_step(PutStep::Body, key, condition)?;
         sleep(LATENCY).await;
         self.run_step(PutStep::Write, key, condition)?;
@@ -140,25 +180,57 @@ impl Backend for LimitedBackend {
     async fn list(&self, _: &str, _: Option<&ListCursor>) -> Result<ListPage> {
         unreachable!("the probes list nothing")
     }
+
+    fn guarantees_atomic_conditions(&self) -> bool {
+        self.is_guaranteed
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_limit_for_each_key_does_not_hide_a_condition_that_is_checked_early() {
     use PutStep::{Body, Headers, Write};
-    for (count_step, check_step) in [
-        (Headers, Headers),
-        (Headers, Body),
-        (Body, Headers),
-        (Write, Headers),
-        (Headers, Write),
-        (Body, Write),
-        (Write, Write),
-    ] {
-        let (etags, ready_times) = Default::default();
-        let backend = LimitedBackend { count_step, check_step, etags, ready_times };
-        let store = Store::new(Arc::new(backend), create_platform(0));
-        let result = format!("{:?}", store.probe_conditional_writes().await);
-        let expected = if check_step == Write { "Ok(())" } else { "atomically" };
-        assert!(result.contains(expected), "count={count_step:?}, check={check_step:?}: {result}");
+    for (count_step, check_step) in
+        [(Headers, Headers), (Headers, Body), (Body, Headers), (Write, Headers)]
+    {
+        for is_creation_atomic in [false, true] {
+            let backend = LimitedBackend::new(Some(count_step), check_step);
+            let backend = LimitedBackend { is_creation_atomic, is_guaranteed: true, ..backend };
+            let result = backend.run_probe().await;
+            assert!(result.contains("atomically"), "{count_step:?}, {check_step:?}: {result}");
+        }
     }
+    assert_eq!(LimitedBackend::new(Some(Headers), Write).run_probe().await, "Ok(())");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_whose_limit_hides_each_race_needs_a_guarantee() {
+    use PutStep::{Body, Write};
+    for (count_step, check_step) in [(Body, Body), (Body, Write), (Write, Write)] {
+        let create_backend = || LimitedBackend::new(Some(count_step), check_step);
+        let result = create_backend().run_probe().await;
+        assert!(result.starts_with("Err(Unsupported") && result.contains("cannot be tested"));
+        let guaranteed = LimitedBackend { is_guaranteed: true, ..create_backend() };
+        assert_eq!(guaranteed.run_probe().await, "Ok(())");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_is_repeated_until_a_fault_no_longer_hides_its_races() {
+    for error in [StoreError::Throttled("503".into()), StoreError::Unreachable("500".into())] {
+        for (check_step, expected) in [(PutStep::Write, "Ok(())"), (PutStep::Body, "atomically")] {
+            let faulty_until = Some((Instant::now() + Duration::from_secs(8), error.clone()));
+            let backend = LimitedBackend { faulty_until, ..LimitedBackend::new(None, check_step) };
+            let result = backend.run_probe().await;
+            assert!(result.contains(expected), "{error}, {check_step:?}: {result}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_that_failures_keep_inconclusive_has_a_transient_error() {
+    let error = StoreError::Unreachable("500".into());
+    let faulty_until = Some((Instant::now() + Duration::from_secs(600), error));
+    let backend = LimitedBackend { faulty_until, ..LimitedBackend::new(None, PutStep::Write) };
+    let result = backend.run_probe().await;
+    assert!(result.starts_with("Err(Unreachable") && result.contains("conclusive"), "{result}");
 }

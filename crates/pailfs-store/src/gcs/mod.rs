@@ -105,6 +105,11 @@ impl RemoteClient for Client {
         true
     }
 
+    fn is_known_to_be_atomic(&self) -> bool {
+        let is_google = |host: &str| host.ends_with(".googleapis.com");
+        url::Url::parse(&self.endpoint).is_ok_and(|url| url.host_str().is_some_and(is_google))
+    }
+
     fn build_etag(&self, etag: String, version: Option<String>) -> Result<ETag> {
         revision::build_etag(&etag, version.as_deref()).ok_or_else(|| {
             StoreError::Unsupported("its replies have no valid x-goog-generation header".into())

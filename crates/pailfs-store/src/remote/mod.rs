@@ -21,6 +21,7 @@ use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 
 use crate::backend::MAX_KEYS_PER_DELETE;
+use crate::probe_evidence::ASSUME_ATOMIC_VARIABLE;
 use crate::url::parse_key;
 use crate::{
     Backend, Condition, ETag, ListCursor, ListPage, Object, Result, StoreError, VolumeUrl,
@@ -56,6 +57,12 @@ pub(crate) trait RemoteClient: Send + Sync + 'static {
 
     /// See [`Backend::limits_key_writes`].
     fn limits_key_writes(&self) -> bool {
+        false
+    }
+
+    /// Whether the endpoint belongs to a service that limits the writes of a key, and documents atomic
+    /// conditions.
+    fn is_known_to_be_atomic(&self) -> bool {
         false
     }
 
@@ -218,6 +225,12 @@ impl Backend for RemoteBackend {
 
     fn limits_key_writes(&self) -> bool {
         self.client.limits_key_writes()
+    }
+
+    fn guarantees_atomic_conditions(&self) -> bool {
+        let is_assumed = |value: String| value.trim().eq_ignore_ascii_case("true");
+        self.client.is_known_to_be_atomic()
+            || std::env::var(ASSUME_ATOMIC_VARIABLE).is_ok_and(is_assumed)
     }
 
     fn set_omits_etag_quotes(&self, omits_quotes: bool) {

@@ -77,6 +77,11 @@ impl RemoteClient for Client {
         endpoint::limits_key_writes(&self.endpoint)
     }
 
+    /// The only such service with the S3 API is Cloudflare R2.
+    fn is_known_to_be_atomic(&self) -> bool {
+        self.limits_key_writes()
+    }
+
     async fn list_page(
         &self,
         url: &VolumeUrl,

@@ -113,6 +113,10 @@ pub(super) async fn publish_changes(
     };
     let upload = Replacement::upload_changes(&source, &files, writer, current, progress);
     let (replacement, receipt_origin) = join(upload, receipt).await;
+    if let Err(Error::Corrupt { .. }) = replacement {
+        // A delete of the source removes its objects despite the lease, which is no damage.
+        snapshot.get_volume().read_manifest().await?;
+    }
     let replacement = replacement?;
 
     let metadata = replacement.metadata.clone();
