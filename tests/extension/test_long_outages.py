@@ -239,6 +239,16 @@ def test_idle_reader_answers_from_its_last_snapshot(store, cut_off_idle_reader):
     wait_until(lambda: count_rows(reader, "texts") == 100_000)
 
 
+def test_idle_reader_starts_the_next_daemon(store, writer, open_reader, url):
+    """A daemon cannot start once an outage has begun."""
+    reader = open_reader(idle_timeout=0.1)
+    daemon_pid = get_daemon_pid(reader)
+    wait_for_daemon(daemon_pid, is_reader_idle)
+    assert len(list_reader_leases(url)) == 1
+    kill_process(daemon_pid)
+    wait_until(lambda: len(list_reader_leases(url)) > 1)
+
+
 def test_cursor_without_a_replica_answers(cut_off_idle_reader, pool):
     """The reader has reused that cursor's replica."""
     _, cursors = cut_off_idle_reader("reset", version_count=8)

@@ -372,6 +372,10 @@ pub struct Freshness {
     pub is_awaiting_first_copy: bool,
     /// Whether the store answers requests.
     pub is_reachable: bool,
+    /// For how long the requests to an unreachable store have been failing.
+    pub failure_duration: Duration,
+    /// Whether that is an outage, which suspends the freshness bound.
+    pub has_outage: bool,
     /// How long ago the newest of the failed polls was sent.
     pub failed_poll_age: Option<Duration>,
     /// Set while a replica's follower counts as an unreachable store: the time since the newest poll

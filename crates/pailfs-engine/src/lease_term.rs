@@ -15,6 +15,8 @@ pub(crate) struct LeaseTerm {
     pub id: Option<u64>,
     volume: Arc<Volume>,
     state: Mutex<TermState>,
+    /// Set for a term that protects nothing: the term that its snapshot was detached from.
+    origin: Option<Arc<LeaseTerm>>,
 }
 
 struct TermState {
@@ -38,7 +40,19 @@ impl LeaseTerm {
         let ends_at = sent_at + compute_lease_validity(duration);
         let state =
             Mutex::new(TermState { renewed_at: sent_at, duration, ends_at, is_released: false });
-        Arc::new(Self { id, volume: volume.clone(), state })
+        Arc::new(Self { id, volume: volume.clone(), state, origin: None })
+    }
+
+    /// Returns an ended term, for a snapshot that this one no longer protects.
+    pub fn detach(self: &Arc<Self>) -> Arc<Self> {
+        let state = Mutex::new(TermState { ends_at: Duration::ZERO, ..*self.state.lock() });
+        let origin = Some(self.origin.as_ref().unwrap_or(self).clone());
+        Arc::new(Self { id: self.id, volume: self.volume.clone(), state, origin })
+    }
+
+    /// Whether this term is detached from one that has not ended.
+    pub fn has_valid_origin(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.is_valid())
     }
 
     /// Returns how much longer the lease can be relied on without a renewal.
@@ -94,7 +108,7 @@ impl LeaseTerm {
     }
 
     pub fn is_released(&self) -> bool {
-        self.state.lock().is_released
+        self.origin.as_deref().unwrap_or(self).state.lock().is_released
     }
 
     /// Ends the term at `ends_at`, unless it ends earlier.

@@ -126,6 +126,27 @@ async fn missing_object_is_damage_only_while_the_lease_is_valid() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn uncached_read_of_a_detached_snapshot_waits_while_the_lease_is_valid() {
+    let backend = Arc::<MemoryBackend>::default();
+    let options = Options { max_inline_bytes: 0, ..Options::default() };
+    let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
+    let (key, mut batch) = (ChunkKey { file_id: FileId(0), index: 0 }, Batch::default());
+    batch.chunks.insert(key, writer.stage_chunk(key, "content".into()).await.unwrap());
+    writer.commit(batch).await.unwrap();
+    let reader = Reader::open(&backend.connect_with_options(Options::default())).await.unwrap();
+    writer.close().await;
+
+    *backend.get_delay.lock() = Duration::from_secs(3600);
+    let snapshot = reader.wait_for_head(Duration::MAX).await.unwrap().snapshot.detach_from_lease();
+    let end_outage = async {
+        sleep(Duration::from_secs(60)).await;
+        assert!(reader.has_outage());
+        *backend.get_delay.lock() = Duration::ZERO;
+    };
+    assert_eq!(join(snapshot.read_chunks(&[key]), end_outage).await.0.unwrap(), ["content"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn uncached_read_of_a_dormant_reader_names_a_silent_outage() {
     let backend = Arc::<MemoryBackend>::default();
     let options = Options { max_inline_bytes: 0, ..Options::default() };

@@ -51,6 +51,8 @@ pub(crate) struct Outcome<T> {
     pub reply: Option<Result<T>>,
     /// If set, a failure can be the result of the pause, and is no evidence of an outage.
     pub was_paused: bool,
+    /// The time since the last transferred byte or the last pause.
+    pub silence: Duration,
 }
 
 impl Attempt<'_> {
@@ -90,14 +92,15 @@ impl Attempt<'_> {
                     if result.is_ok() {
                         self.record_success(&requests, index);
                     }
-                    return Outcome { reply: Some(result), was_paused };
+                    let silence = now.saturating_duration_since(progressed_at);
+                    return Outcome { reply: Some(result), was_paused, silence };
                 }
                 Err(_) => {}
             }
             progressed_at =
                 progressed_at.max(requests.get_last_progress_time().unwrap_or(progressed_at));
             if now - progressed_at >= self.timeout {
-                return Outcome { reply: None, was_paused };
+                return Outcome { reply: None, was_paused, silence: now - progressed_at };
             }
             if self.progress.max_offset.load(Relaxed) > max_offset {
                 (max_offset, advanced_at) = (self.progress.max_offset.load(Relaxed), now);

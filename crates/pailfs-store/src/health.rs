@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::StoreError;
+use crate::outage::OutageDetector;
+use crate::{FailureKind, StoreError};
 
 /// One failure proves nothing: a single connection or server can fail.
 const FAILURES_UNTIL_UNREACHABLE: u32 = 2;
@@ -46,14 +47,15 @@ struct State {
     metrics: StoreMetrics,
     answer_count: u64,
     answered_at: Option<Instant>,
-    /// The last answer or refusal, on the platform's clock.
-    replied_at: Duration,
+    outage: OutageDetector,
     consecutive_failures: u32,
     /// The last failure, on the platform's clock, which counts a suspension.
     failed_at: Duration,
     is_outage_logged: bool,
     is_throttling: bool,
     is_read_rejected: bool,
+    /// The refusal of a poll, until the store answers a read.
+    poll_refusal: Option<StoreError>,
     last_error: Option<StoreError>,
     /// The moving averages of reads and of writes.
     latencies: [Option<Duration>; 2],
@@ -79,7 +81,7 @@ impl Health {
         self.0.lock().metrics.clone()
     }
 
-    /// Records the result of an attempt that lasted for `interval` on the platform's clock.
+    /// Records the result of an attempt that made no progress during `interval`, on the platform's clock.
     pub fn record_outcome(
         &self,
         is_write: bool,
@@ -96,9 +98,14 @@ impl Health {
             }
         } else {
             state.is_read_rejected = matches!(error, Some(StoreError::Rejected(_)));
+            if state.last_error.is_none() {
+                state.poll_refusal = None;
+            }
         }
-        if !matches!(error, Some(StoreError::Unreachable(_))) {
-            state.replied_at = interval.end;
+        state.outage.record_outcome(error, interval.clone());
+        if error.and_then(StoreError::get_failure_kind) == Some(FailureKind::LocalResources) {
+            state.metrics.failed_requests += 1;
+            return;
         }
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
@@ -137,8 +144,20 @@ impl Health {
         self.0.lock().is_read_rejected
     }
 
+    pub fn record_poll_refusal(&self, error: &StoreError) {
+        self.0.lock().poll_refusal = Some(error.clone());
+    }
+
+    pub fn find_poll_refusal(&self) -> Option<StoreError> {
+        self.0.lock().poll_refusal.clone()
+    }
+
+    pub fn get_failure_duration(&self, now: Duration) -> Duration {
+        self.0.lock().outage.get_failure_duration(now)
+    }
+
     pub fn get_last_reply_time(&self) -> Duration {
-        self.0.lock().replied_at
+        self.0.lock().outage.get_last_reply_time()
     }
 
     pub fn count_answers(&self) -> u64 {

@@ -316,7 +316,7 @@ impl Executor {
         let (started_at, answer_count) = (self.platform.get_time(), self.health.count_answers());
         let attempt =
             Attempt { executor: self, call, limiter, progress, timeout, needs_new_connection };
-        let Outcome { reply, was_paused } = attempt.run(send).await;
+        let Outcome { reply, was_paused, silence } = attempt.run(send).await;
         let (now, is_timeout) = (self.platform.get_time(), reply.is_none());
         let result = reply.unwrap_or_else(|| {
             let cause = format!("no reply within {timeout:.1?}").into();
@@ -342,7 +342,9 @@ impl Executor {
             Some(error @ StoreError::Throttled(_)) if is_timeout => {
                 self.health.record_overload_timeout(call.is_write, error);
             }
-            error => self.health.record_outcome(call.is_write, error, started_at..now),
+            error => {
+                self.health.record_outcome(call.is_write, error, now.saturating_sub(silence)..now)
+            }
         }
         match &result {
             Err(error @ StoreError::Throttled(_)) if !error.is_key_refusal() => {

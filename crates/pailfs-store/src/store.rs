@@ -200,9 +200,21 @@ impl Store {
         self.executor.health.is_throttling()
     }
 
-    /// Returns whether the store refused the most recent read, as it does for revoked credentials.
+    /// Returns whether the store refused the most recent read.
     pub fn is_read_rejected(&self) -> bool {
         self.executor.health.is_read_rejected()
+    }
+
+    /// Returns the refusal of a [`Self::get_if_changed`], as for revoked credentials, unless the store
+    /// has since answered a read. A later failure does not restore the access.
+    pub fn find_poll_refusal(&self) -> Option<StoreError> {
+        self.executor.health.find_poll_refusal()
+    }
+
+    /// Returns for how long the requests that were sent have been failing. From
+    /// [`MIN_OUTAGE_DURATION`](crate::MIN_OUTAGE_DURATION) on, that is an outage.
+    pub fn get_failure_duration(&self) -> Duration {
+        self.executor.health.get_failure_duration(self.get_platform().get_time())
     }
 
     /// Returns the error of the most recent request, if it failed or was throttled.
@@ -272,6 +284,11 @@ impl Store {
     pub async fn get_if_changed(&self, key: &str, known_etag: &ETag) -> Result<Option<Object>> {
         match self.read(key, None, Some(known_etag)).await {
             Err(StoreError::NotModified(_)) => Ok(None),
+            // The refusal of another read can mean that its key does not exist.
+            Err(error @ StoreError::Rejected(_)) => {
+                self.executor.health.record_poll_refusal(&error);
+                Err(error)
+            }
             result => result.map(Some),
         }
     }

@@ -18,6 +18,9 @@ use tokio::time::sleep;
 use crate::scheduler::Process;
 use crate::world::World;
 
+/// The promised duration of the failures that suspend the freshness bound.
+pub(crate) const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(12);
+
 /// A fault of one request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -57,6 +60,27 @@ pub(crate) struct FaultHistory {
     pub was_disrupted: bool,
     /// The number of requests until the one before which the process is paused, if any.
     pub requests_until_pause: Option<u64>,
+    /// Since when the process has had a request without a reply, and has received no reply.
+    unanswered_since: Option<Duration>,
+    /// When a reply last ended an outage.
+    outage_ended_at: Option<Duration>,
+    /// Each request in flight holds a further reference.
+    requests: Arc<()>,
+}
+
+impl FaultHistory {
+    /// Whether the process has had an outage at some time between `start` and `now`.
+    pub fn had_outage(&self, start: Duration, now: Duration) -> bool {
+        self.outage_ended_at >= Some(start)
+            || self.unanswered_since.is_some_and(|time| time + MIN_OUTAGE_DURATION <= now)
+    }
+
+    fn record_reply(&mut self, now: Duration) {
+        if self.had_outage(Duration::MAX, now) {
+            self.outage_ended_at = Some(now);
+        }
+        self.unanswered_since = (Arc::strong_count(&self.requests) > 1).then_some(now);
+    }
 }
 
 pub(crate) struct Connection {
@@ -138,10 +162,17 @@ impl Connection {
                 drop(apply(&world));
             }
         });
-        match receiver.await {
-            Ok(Some(reply)) => reply,
-            _ => pending().await,
+        let request = {
+            let mut history = self.history.lock();
+            history.unanswered_since.get_or_insert(self.world.get_time());
+            history.requests.clone()
+        };
+        let Ok(Some(reply)) = receiver.await else { return pending().await };
+        drop(request);
+        if !matches!(reply, Err(StoreError::Unreachable(_))) {
+            self.history.lock().record_reply(self.world.get_time());
         }
+        reply
     }
 
     /// Records `fault` and applies its effect on the process. Returns its duration.

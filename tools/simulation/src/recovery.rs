@@ -11,7 +11,7 @@ use pailfs_vfs::{Result, SnapshotSet};
 use tokio::time::{sleep, timeout};
 
 use crate::actors::leaseless::set_min_age;
-use crate::actors::reader::check_reader_in_outage;
+use crate::actors::reader::{check_reader_in_outage, check_reader_in_short_failure};
 use crate::actors::writer::{check_writer_error, commit_continuously, list_written_ranges};
 use crate::checker::Checker;
 use crate::script::check_snapshot;
@@ -80,14 +80,19 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
     assert!(directory.version >= expected, "freshness: a new reader misses version {expected}");
     check_snapshot(world, &directory, list_written_ranges).await?;
     session.check_files(list_written_ranges).await?;
-    if world.get_random().generate_bool(0.25) {
+    let has_outage = world.get_random().generate_bool(0.25);
+    if has_outage || world.get_random().generate_bool(0.25) {
         let commit = async {
             session
                 .apply_operation(&Operation::Rename { name: "other", new_name: "x.duckdb.wal" })
                 .await?;
             session.sync_all_files().await
         };
-        Box::pin(check_reader_in_outage(&world.start_node(0.0), commit)).await?;
+        let node = world.start_node(0.0);
+        match has_outage {
+            true => Box::pin(check_reader_in_outage(&node, commit)).await?,
+            false => Box::pin(check_reader_in_short_failure(&node, commit)).await?,
+        }
     }
     Ok(())
 }

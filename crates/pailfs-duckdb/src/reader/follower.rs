@@ -377,12 +377,12 @@ impl Follower {
     }
 }
 
-/// Fails a request for `min_version` that has waited in an outage, in which no replica advances.
+/// Fails a request for `min_version` that has waited while the store fails, so that no replica advances.
 fn check_outage_wait(state: &State, min_version: u64, arrived_at: Duration) -> Result<()> {
     let (version, now) = (state.status.version, read_clock());
     if version >= state.freshness.find_required_version(min_version)
-        || !state.freshness.is_outage(now)
-        || !state.freshness.has_outage_continued(arrived_at)
+        || !state.freshness.is_store_failing(now)
+        || !state.freshness.has_failure_continued(arrived_at)
         || now < arrived_at + OUTAGE_WAIT_TIMEOUT
     {
         return Ok(());
@@ -401,13 +401,13 @@ fn check_idle_reader_wait(
     arrived_at: Duration,
 ) -> Result<()> {
     let (State { freshness, status, .. }, now) = (state, read_clock());
-    if !state.is_waking() || !freshness.is_outage(now) {
+    if !state.is_waking() || !freshness.is_store_failing(now) {
         return Ok(());
     }
     let version = freshness.latest_version;
     freshness.accepts_version(version, requirements, arrived_at)?;
     let outage_wait = freshness.get_known_outage_duration(now).min(now - arrived_at);
-    if outage_wait <= FRESHNESS_BOUND || !freshness.has_outage_continued(arrived_at) {
+    if outage_wait <= FRESHNESS_BOUND || !freshness.has_failure_continued(arrived_at) {
         return Ok(());
     }
     let message = format!(

@@ -11,12 +11,9 @@ use crate::version_series::{is_foreign_version, is_own_version};
 pub(super) const FRESHNESS_BOUND: Duration = Duration::from_secs(14);
 /// How long a report that the bucket is unreachable is valid.
 const OUTAGE_REPORT_VALIDITY: Duration = Duration::from_secs(1);
-/// The daemon reports the bucket as unreachable after two failed requests. That counts as an
-/// outage only once no poll has succeeded for this long, so sporadic errors fail no request.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
-/// Once no poll has succeeded for this long, the daemon's report also means that the store has
-/// neither throttled nor refused a request. Only such an outage suspends the bound.
-const MIN_CONFIRMED_OUTAGE_DURATION: Duration = Duration::from_secs(10);
+/// A request fails for its `max_staleness` or `min_version` only once the store's requests have been
+/// failing for this long, so sporadic errors fail none. Only the daemon decides what is an outage.
+const MIN_FAILURE_DURATION: Duration = Duration::from_secs(3);
 
 /// The staleness of a version without a confirmation, such as a replica's whose follower has stopped
 /// before this reader opened. The time since the machine's start could be too low.
@@ -66,6 +63,7 @@ pub(super) struct FreshnessLog {
     confirmations: BTreeMap<u64, Duration>,
     last_report_at: Duration,
     is_unreachable: bool,
+    failure_duration: Duration,
     /// When the current outage was first reported.
     outage_reported_at: Option<Duration>,
     /// A poll that was sent at this time, or later, has failed.
@@ -102,10 +100,9 @@ impl FreshnessLog {
             self.latest_version = freshness.version;
             self.first_version = freshness.first_version;
             self.is_unreachable = !freshness.is_reachable;
-            let is_outage = !freshness.is_reachable
-                && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
+            self.failure_duration = freshness.failure_duration;
             self.outage_reported_at =
-                is_outage.then(|| self.outage_reported_at.unwrap_or(*measured_at));
+                freshness.has_outage.then(|| self.outage_reported_at.unwrap_or(*measured_at));
             self.failed_poll_sent_at =
                 freshness.failed_poll_age.map(|age| measured_at.saturating_sub(age));
             self.follower_outage_at =
@@ -155,7 +152,13 @@ impl FreshnessLog {
         FRESHNESS_BOUND.min(self.lease_slack)
     }
 
-    /// Whether the bucket was unreachable shortly before `time`, or since.
+    /// Whether the store's requests were failing shortly before `time`, or since. That need be no outage.
+    pub fn is_store_failing(&self, time: Duration) -> bool {
+        self.failure_duration >= MIN_FAILURE_DURATION
+            && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
+    }
+
+    /// Whether the store had an outage shortly before `time`, or since.
     pub fn is_outage(&self, time: Duration) -> bool {
         self.outage_reported_at.is_some()
             && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
@@ -165,7 +168,7 @@ impl FreshnessLog {
     /// follower is interrupted.
     pub fn has_follower_outage_since(&self, time: Duration) -> bool {
         self.follower_outage_at >= Some(time)
-            && self.get_staleness(self.latest_version, self.last_report_at) > MIN_OUTAGE_DURATION
+            && self.get_staleness(self.latest_version, self.last_report_at) > MIN_FAILURE_DURATION
     }
 
     /// Whether the lease of the latest version had ended at the last report.
@@ -178,9 +181,9 @@ impl FreshnessLog {
         self.outage_reported_at.map_or(Duration::ZERO, |start| time.saturating_sub(start))
     }
 
-    /// Whether a request that arrived at `arrived_at` should stop waiting for the outage to end.
-    pub fn has_outage_continued(&self, arrived_at: Duration) -> bool {
-        self.is_outage(arrived_at)
+    /// Whether a request that arrived at `arrived_at` should stop waiting for the store to recover.
+    pub fn has_failure_continued(&self, arrived_at: Duration) -> bool {
+        self.is_store_failing(arrived_at)
             && (self.failed_poll_sent_at >= Some(arrived_at)
                 || self.last_report_at > arrived_at + LATER_POLL_TIMEOUT)
     }
@@ -197,41 +200,27 @@ impl FreshnessLog {
             return Ok(false);
         }
         let staleness = self.get_staleness(version, arrived_at);
-        if !self.is_outage(arrived_at) {
-            // A named snapshot never becomes stale, so only the daemon's report shows its outage.
-            let is_lease_sufficient = arrived_at + self.lease_duration <= self.lease_ends_at
-                || self.is_unreachable && arrived_at < self.last_report_at + OUTAGE_REPORT_VALIDITY;
-            // The replica's bucket answers, so only its latest version is exempt from the bound.
-            let is_exempt =
-                version >= self.latest_version && self.has_follower_outage_since(arrived_at);
-            if is_exempt && staleness > requirements.max_staleness {
-                return Err(refuse_staleness(
-                    FOLLOWER_OUTAGE_CAUSE,
-                    version,
-                    staleness,
-                    requirements,
-                ));
-            }
-            return Ok(is_lease_sufficient
-                && (is_exempt
-                    || staleness <= requirements.max_staleness.min(self.get_staleness_bound())));
+        if staleness > requirements.max_staleness && self.has_failure_continued(arrived_at) {
+            let cause = "the bucket is unreachable";
+            return Err(refuse_staleness(cause, version, staleness, requirements));
         }
-        if staleness > requirements.max_staleness {
-            if !self.has_outage_continued(arrived_at) {
-                return Ok(false);
-            }
-            return Err(refuse_staleness(
-                "the bucket is unreachable",
-                version,
-                staleness,
-                requirements,
-            ));
+        if self.is_outage(arrived_at) {
+            let is_exempt = self.failed_poll_sent_at >= Some(arrived_at);
+            return Ok(staleness <= requirements.max_staleness
+                && (staleness <= FRESHNESS_BOUND || is_exempt));
         }
-        // A replica that trails the daemon reaches the bound earlier than the latest version.
-        let outage_duration = self.get_staleness(self.latest_version, self.last_report_at);
-        let is_exempt = outage_duration > MIN_CONFIRMED_OUTAGE_DURATION
-            && self.failed_poll_sent_at >= Some(arrived_at);
-        Ok(staleness <= FRESHNESS_BOUND || is_exempt)
+        // A named snapshot never becomes stale, so only the daemon's report shows its outage.
+        let is_lease_sufficient = arrived_at + self.lease_duration <= self.lease_ends_at
+            || self.is_unreachable && arrived_at < self.last_report_at + OUTAGE_REPORT_VALIDITY;
+        // The replica's bucket answers, so only its latest version is exempt from the bound.
+        let is_exempt =
+            version >= self.latest_version && self.has_follower_outage_since(arrived_at);
+        if is_exempt && staleness > requirements.max_staleness {
+            return Err(refuse_staleness(FOLLOWER_OUTAGE_CAUSE, version, staleness, requirements));
+        }
+        Ok(is_lease_sufficient
+            && (is_exempt
+                || staleness <= requirements.max_staleness.min(self.get_staleness_bound())))
     }
 
     /// Fails if a poll that was sent after `arrived_at` has shown that `min_version` is unavailable.
@@ -239,7 +228,7 @@ impl FreshnessLog {
         let version = self.latest_version;
         let cause = match version < min_version {
             true if self.get_staleness(version, arrived_at).is_zero() => "no later version exists",
-            true if self.has_outage_continued(arrived_at) => "the bucket is unreachable",
+            true if self.has_failure_continued(arrived_at) => "the bucket is unreachable",
             true if self.has_follower_outage_since(arrived_at) => FOLLOWER_OUTAGE_CAUSE,
             _ => return Ok(()),
         };
@@ -261,6 +250,8 @@ mod tests {
             volume_id: 1,
             version: 7,
             is_reachable,
+            failure_duration: Duration::from_secs(if is_reachable { 0 } else { staleness }),
+            has_outage: !is_reachable && staleness >= 12,
             series_id: 1,
             first_version: Some(0),
             is_awaiting_first_copy: false,
@@ -305,12 +296,28 @@ mod tests {
 
     #[test]
     fn a_short_outage_does_not_exempt_a_replica_that_trails_the_daemon() {
-        for (outage_seconds, expected) in [(9, false), (11, true)] {
+        for (outage_seconds, expected) in [(11, false), (12, true)] {
             let mut log = create_log(1000, outage_seconds, false);
             log.confirmations.insert(6, Duration::from_secs(980));
             assert_eq!(log.accepts_version(6, ANY, Duration::from_secs(1000)), Ok(expected));
             assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1000)), Ok(true));
         }
+    }
+
+    #[test]
+    fn the_age_of_a_version_is_no_evidence_of_an_outage() {
+        let (now, strict) =
+            (Duration::from_secs(1000), Requirements { max_staleness: Duration::ZERO, ..ANY });
+        let log = FreshnessLog {
+            failure_duration: Duration::from_secs(1),
+            outage_reported_at: None,
+            ..create_log(1000, 600, false)
+        };
+        assert_eq!(log.accepts_version(7, ANY, now), Ok(false));
+        assert_eq!(log.accepts_version(7, strict, now), Ok(false));
+        let log = FreshnessLog { failure_duration: MIN_FAILURE_DURATION, ..log };
+        assert_eq!(log.accepts_version(7, ANY, now), Ok(false));
+        assert!(log.accepts_version(7, strict, now).is_err());
     }
 
     #[test]

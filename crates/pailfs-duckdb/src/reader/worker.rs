@@ -2,11 +2,11 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pailfs_client::protocol::Request;
-use pailfs_client::{Error, ErrorKind, Result, Snapshot};
+use pailfs_client::{Error, ErrorKind, Result, Session, Snapshot};
 
 use super::change_recorder::{PendingStep, RecordedVersion};
 use super::clock::{read_clock, wait_for_notification, wait_while};
@@ -49,6 +49,8 @@ pub(super) struct Worker {
     idle_at: Duration,
     /// In an outage, a waking reader next tries a version below this one, whose open has failed.
     end_version: u64,
+    /// The last session whose end has woken the idle reader.
+    ended_session: Weak<Session>,
 }
 
 impl Worker {
@@ -69,6 +71,7 @@ impl Worker {
             recorded_version: None,
             idle_at: Duration::ZERO,
             end_version: u64::MAX,
+            ended_session: Weak::new(),
         }
     }
 
@@ -122,12 +125,27 @@ impl Worker {
         self.host.release_instance();
         drop(host_guard);
         follower.send_report();
+        if is_idle {
+            self.wake_if_daemon_exited();
+        }
         if result.is_err() {
             let mut state = follower.state.lock();
             let should_wait = |state: &mut State| state.waiter_count == 0 && !state.is_stopped;
             wait_while(&follower.state_changed, &mut state, should_wait, ROUND_INTERVAL);
         }
         true
+    }
+
+    /// A daemon cannot start in an outage, so the next one must not wait for a request. Wakes once for
+    /// each session, since the start can fail permanently.
+    fn wake_if_daemon_exited(&mut self) {
+        let session = self.follower.source.get_session();
+        let has_exited =
+            session.check_failure().is_err_and(|error| error.kind == ErrorKind::Disconnected);
+        if has_exited && !self.ended_session.ptr_eq(&Arc::downgrade(&session)) {
+            self.ended_session = Arc::downgrade(&session);
+            self.follower.request_poll();
+        }
     }
 
     /// Returns whether no request has arrived for `idle_timeout`, nor in a further round interval.

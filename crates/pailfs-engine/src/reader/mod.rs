@@ -9,7 +9,10 @@
 //!   handing the head out, except while the store is unreachable: then it is handed out even after
 //!   the lease has ended.
 //! - A store that throttles or refuses requests, or that answers for another key, is reachable.
-//!   So is one whose last manifest was unusable: an outage must not revive a deleted volume.
+//!   So is one whose last manifest was unusable, or that has refused the last poll which it replied
+//!   to: an outage must not revive a deleted volume or revoked credentials.
+//! - Only an outage, which is [`MIN_OUTAGE_DURATION`] of failed requests, exempts a request from its
+//!   bound. A store that has been unreachable for a shorter time makes it wait or fail.
 //! - An outage can end at any time, so only the failure of a poll that was sent after a request
 //!   arrived exempts that request from its bound.
 //! - A reader writes nothing but its leases, and can [do without them](crate::leaseless). It also
@@ -24,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use pailfs_store::{ETag, StoreError};
+use pailfs_store::{ETag, MIN_OUTAGE_DURATION, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -43,8 +46,8 @@ const FAILED_POLLS_UNTIL_UNREACHABLE: u64 = 2;
 /// In an outage, a poll fails at least once in two intervals. After this many without a failure,
 /// the store can be back, and slow.
 const FAILURE_VALIDITY_INTERVALS: u32 = 3;
-/// A head that is older than this is handed out only after the store has replied to no request for
-/// as long. It is below the freshness bound of 15 s.
+/// With a head that is older than this, the store is unreachable only after it has replied to no
+/// request for as long.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(10);
 /// How long a caller waits for reloaded credentials, if the store refuses the polls.
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -60,10 +63,10 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 /// Which failed polls end a wait for a head.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum OutageEvidence {
-    /// Recent ones, although the outage can have ended since. Before the caller serves the old
-    /// head, it must check [`Reader::get_failed_poll_time`].
+    /// Recent ones, although they need be no outage, or it can have ended since. Before the caller
+    /// serves the old head, it must check [`Reader::has_outage`] and [`Reader::get_failed_poll_time`].
     RecentPolls,
-    /// Recent ones, of which one was sent after the wait began.
+    /// Those of an outage, of which one was sent after the wait began.
     LaterPoll,
 }
 
@@ -226,8 +229,21 @@ impl Reader {
         are_polls_answered
             || is_behind_replying_store
             || volume.store.is_reachable()
-            || head.borrow().snapshot.check_access().is_err()
+            || volume.store.find_poll_refusal().is_some()
             || self.get_manifest_error().is_some()
+    }
+
+    /// Returns for how long the store has been unreachable, counted in requests that have failed.
+    pub fn get_failure_duration(&self) -> Duration {
+        match self.is_store_reachable() {
+            true => Duration::ZERO,
+            false => self.0.volume.store.get_failure_duration(),
+        }
+    }
+
+    /// Whether the store has been unreachable for long enough to suspend the freshness bound.
+    pub fn has_outage(&self) -> bool {
+        self.get_failure_duration() >= MIN_OUTAGE_DURATION
     }
 
     /// Returns the [`Volume::get_time`] at which the newest of the failed polls was sent.
@@ -268,8 +284,8 @@ impl Reader {
     }
 
     /// Returns a head that includes every sync completed `max_staleness` before this call, and
-    /// that has the whole lease duration left. Waits through throttling. If the store is
-    /// unreachable, returns the old head once a poll that was sent after this call has failed,
+    /// that has the whole lease duration left. Waits through throttling and short failures. In an
+    /// outage, returns the old head once a poll that was sent after this call has failed,
     /// even if its lease has ended.
     pub async fn wait_for_head(&self, max_staleness: Duration) -> Result<Head> {
         self.wait_for_head_or_outage(max_staleness, OutageEvidence::LaterPoll).await
@@ -320,12 +336,12 @@ impl Reader {
                 let silence = volume.get_time().saturating_sub(volume.store.get_last_reply_time());
                 let needs_later_poll =
                     evidence == OutageEvidence::LaterPoll && head.confirmed_at < required_at;
-                let is_outage = if self.get_failed_poll_time() >= Some(arrived_at) {
+                let is_unreachable = if self.get_failed_poll_time() >= Some(arrived_at) {
                     has_waited || silence > MIN_SILENCE_DURATION
                 } else {
                     has_waited && !needs_later_poll
                 };
-                if is_outage {
+                if is_unreachable && (!needs_later_poll || self.has_outage()) {
                     return Ok(head);
                 }
                 let may_probe = self.0.state.lock().running_count < MAX_PROBING_POLLS;
@@ -333,7 +349,8 @@ impl Reader {
                     if may_probe { PROBE_INTERVAL } else { volume.options.poll_interval };
                 self.0.start_poll(interval);
             }
-            match self.0.state.lock().store_error.clone() {
+            let store_error = self.0.state.lock().store_error.clone();
+            match volume.store.find_poll_refusal().or(store_error) {
                 Some(error @ StoreError::Rejected(_)) if waited > REJECTION_TIMEOUT => {
                     return head.snapshot.check_lease().and(Err(error.into()));
                 }

@@ -268,6 +268,12 @@ impl Poller {
         if !self.state.lock().is_store_full {
             self.volume.record_outcome("lease", &outcome);
         }
+        // While the store replies to no request, a caller waits for a poll or for the outage.
+        if outcome.is_err()
+            && self.volume.get_time() > store.get_last_reply_time() + SLOW_POLL_DURATION
+        {
+            return false;
+        }
         let describe_failure =
             |error: &Error| (self.volume.get_time(), Error::LeaseNotRenewed(error.to_string()));
         self.state.lock().renewal_failure = outcome.as_ref().err().map(describe_failure);

@@ -6,7 +6,9 @@
 //!   hash of each table, and a table that of each chunk. So such a read returns the snapshot's bytes
 //!   or an error.
 //! - A store that refuses this process's reads ends its access, when the lease ends at the latest.
-//! - A read that no cache can serve does not wait for the end of an outage.
+//!   A later outage does not restore it.
+//! - A read that no cache can serve does not wait for the end of an outage, once the reader's lease
+//!   has ended.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,23 +26,19 @@ impl Snapshot {
     /// Fails if the lease has ended, and the store refuses this process's reads.
     pub fn check_access(&self) -> Result<()> {
         self.check_lease().or_else(|expiry| {
-            if self.get_volume().store.is_read_rejected() { Err(expiry) } else { Ok(()) }
+            self.get_volume().store.find_poll_refusal().map_or(Ok(()), |_| Err(expiry))
         })
     }
 
     /// Returns this version with an ended lease. The result keeps its chunks from being swept out of
     /// the disk cache, and keeps nothing in the bucket.
     pub fn detach_from_lease(&self) -> Self {
-        let (volume, duration) = (self.get_volume(), self.get_lease_duration());
-        let term = LeaseTerm::start(volume, self.get_lease_id(), volume.get_time(), duration);
-        term.limit_end(Duration::ZERO);
-        if self.get_lease_term().is_some_and(|own_term| own_term.is_released()) {
-            term.record_release();
-        }
-        Self::new_with_lease(volume, self.get_manifest().clone(), &Arc::default(), Some(term))
+        let term = self.get_lease_term().map(LeaseTerm::detach);
+        Self::new_with_lease(self.get_volume(), self.get_manifest().clone(), &Arc::default(), term)
     }
 
     /// Runs `read`. If the lease has ended before it starts, it fails in an outage unless `is_cached`.
+    /// A detached snapshot waits for as long as the lease that it was detached from is valid.
     pub(super) async fn limit_unleased_read<T>(
         &self,
         is_cached: impl Fn() -> bool,
@@ -48,10 +46,12 @@ impl Snapshot {
     ) -> Result<T> {
         let Err(expiry) = self.check_lease() else { return read.await };
         let mut read = Box::pin(read);
+        let may_wait = || self.get_lease_term().is_some_and(|term| term.has_valid_origin());
         loop {
             match timeout(UNCACHED_READ_TIMEOUT, &mut read).await {
+                Ok(Err(error)) if error.is_outage() && may_wait() => return Err(error),
                 Ok(result) => return result.or(Err(expiry)),
-                Err(_) if self.get_volume().store.is_reachable() || is_cached() => {}
+                Err(_) if self.get_volume().store.is_reachable() || may_wait() || is_cached() => {}
                 Err(_) => return Err(expiry),
             }
         }

@@ -7,6 +7,9 @@
 //!   bounds the follower's clock on the reader's, whatever delays a request.
 //! - A record confirms only its `sync_version` and later ones, of the writer that it names.
 //! - Until two further records have been stored, a new reader has no confirmation.
+//! - The follower has an outage if its record reports one, or is unchanged for the duration of one.
+//!   Its lag is no evidence. Before its first copy, the volume has no version of the source that
+//!   could lag, and is treated as in an outage.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,13 +17,11 @@ use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, FollowerRecord, Manifest};
 use pailfs_engine::{Error, FOLLOWER_RECORD_KEY, Head, OutageEvidence, Reader, Result, Volume};
-use pailfs_store::{RetryPolicy, StoreError};
+use pailfs_store::{MIN_OUTAGE_DURATION, RetryPolicy, StoreError};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-/// A follower whose record has not changed for this long has stopped.
-pub(crate) const FOLLOWER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The rates of two monotonic clocks differ by less than one part in this many.
 const CLOCK_RATE_DIVISOR: i128 = 1000;
 const MAX_OBSERVATION_COUNT: usize = 8;
@@ -141,9 +142,12 @@ impl FollowerWatch {
         let (polled_at, record) =
             state.last_reply.as_ref().filter(|_| is_followed(manifest, head.confirmed_at))?;
         let own_record = record.as_ref().filter(|record| record.writer_id == manifest.writer_id.0);
-        let is_silent = *polled_at >= state.unchanged_since + FOLLOWER_SILENCE_TIMEOUT;
+        let is_silent = *polled_at >= state.unchanged_since + MIN_OUTAGE_DURATION;
         let cause = match own_record.and_then(|record| record.interruption.clone()) {
             _ if is_silent => "the follower has stopped, or cannot reach the replica".to_owned(),
+            _ if manifest.is_awaiting_first_copy() => {
+                "the follower has copied no version yet".into()
+            }
             cause => cause?,
         };
         Some(FollowerOutage { polled_at: *polled_at, cause })

@@ -20,7 +20,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use directory::SnapshotDirectory;
-pub(crate) use follower_watch::FOLLOWER_SILENCE_TIMEOUT;
 pub use follower_watch::FollowerOutage;
 use follower_watch::FollowerWatch;
 use pailfs_engine::format::Manifest;
@@ -292,7 +291,7 @@ impl SnapshotSet {
     }
 
     /// Returns a snapshot that is within the freshness bound and has the whole lease duration,
-    /// waiting for a poll if necessary. While the store is unreachable, returns an old one.
+    /// waiting for a poll if necessary. In an outage, returns an old one.
     pub async fn wait_for_latest(&self) -> Result<Arc<SnapshotDirectory>> {
         self.wait_for_latest_from(Version(0)).await
     }

@@ -7,7 +7,7 @@
 //!
 //! - A snapshot that is kept beyond its usual release is detached from the lease, so it keeps
 //!   nothing in the bucket.
-//! - The fallback is handed out only while the store is unreachable, with its true staleness, and
+//! - The fallback is handed out only in an outage, with its true staleness, and
 //!   never by a link after a later version has been shown or reported.
 
 use std::sync::Arc;
@@ -15,15 +15,9 @@ use std::time::Duration;
 
 use pailfs_engine::{OutageEvidence, Version};
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
-use super::{
-    Freshness, MAX_STALENESS, RELEASE_GRACE_PERIOD, Retained, SnapshotDirectory, SnapshotSet,
-};
+use super::{Freshness, RELEASE_GRACE_PERIOD, Retained, SnapshotDirectory, SnapshotSet};
 use crate::Result;
-
-/// How often a link checks whether an outage has lasted long enough for the fallback.
-const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Locked after [`SnapshotSet::retained`].
 #[derive(Default)]
@@ -74,10 +68,9 @@ impl SnapshotSet {
         }
     }
 
-    /// Returns the newest version before `end_version` that has been handed out, if the store is
-    /// unreachable.
+    /// Returns the newest version before `end_version` that has been handed out, in an outage.
     pub fn find_used_version(&self, end_version: Version) -> Option<Version> {
-        let is_outage = self.detect_outage();
+        let is_outage = self.detect_outage() && self.reader.has_outage();
         let retained = self.retained.lock();
         let used = retained.range(..end_version).rfind(|(_, entry)| entry.handed_out_at.is_some());
         used.filter(|_| is_outage).map(|(&version, _)| version)
@@ -101,17 +94,11 @@ impl SnapshotSet {
         version.filter(|&version| version >= self.get_reported_version())
     }
 
-    /// A shorter outage does not suspend the freshness bound.
-    fn has_exceeded_freshness_bound(&self) -> bool {
-        self.volume.get_time().saturating_sub(self.reader.get_head().confirmed_at) > MAX_STALENESS
-    }
-
     /// Like [`SnapshotSet::get_freshness`], but ends at the version that a new request would get.
     pub fn get_served_freshness(&self) -> Freshness {
-        let fallback = (self.has_exceeded_freshness_bound())
-            .then(|| self.find_link_fallback(self.get_freshness().version));
+        let fallback = self.find_link_fallback(self.get_freshness().version);
         let mut freshness = self.get_freshness();
-        if let Some(version) = fallback.flatten()
+        if let Some(version) = fallback
             && freshness.staleness_seconds.contains_key(&version)
         {
             freshness.version = version;
@@ -142,24 +129,17 @@ impl SnapshotSet {
         min_version: Version,
     ) -> Result<Arc<SnapshotDirectory>> {
         let required_at = self.volume.get_time().saturating_sub(max_staleness);
-        loop {
-            let max_staleness = self.volume.get_time() - required_at;
-            let mut target =
-                self.wait_for_bounds(max_staleness, max_lag, OutageEvidence::LaterPoll).await?;
-            if self.reader.get_head().confirmed_at < required_at
-                && let Some(version) = self.find_link_fallback(target.version)
-                && version >= min_version
-            {
-                if !self.has_exceeded_freshness_bound() {
-                    sleep(OUTAGE_CHECK_INTERVAL).await;
-                    continue;
-                }
-                target = self.get_snapshot(version)?;
-            }
-            if let Some(entry) = self.retained.lock().get_mut(&target.version) {
-                entry.handed_out_at.get_or_insert(self.volume.get_time());
-            }
-            return Ok(target);
+        let mut target =
+            self.wait_for_bounds(max_staleness, max_lag, OutageEvidence::LaterPoll).await?;
+        if self.reader.get_head().confirmed_at < required_at
+            && let Some(version) = self.find_link_fallback(target.version)
+            && version >= min_version
+        {
+            target = self.get_snapshot(version)?;
         }
+        if let Some(entry) = self.retained.lock().get_mut(&target.version) {
+            entry.handed_out_at.get_or_insert(self.volume.get_time());
+        }
+        Ok(target)
     }
 }

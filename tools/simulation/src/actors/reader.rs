@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use super::writer::list_written_ranges;
 use super::{Context, check_open_error, check_transient_error};
 use crate::checker::HeldSnapshot;
+use crate::network::MIN_OUTAGE_DURATION;
 use crate::script::check_snapshot;
 use crate::world::Node;
 
@@ -131,6 +132,32 @@ pub(crate) async fn check_reader_in_outage(
     check_snapshot(world, &directory, list_written_ranges).await
 }
 
+/// Lets a new reader become idle or dormant, and runs `commit`. Checks that a later request is fresh,
+/// although the store fails for less than an outage when it arrives.
+pub(crate) async fn check_reader_in_short_failure(
+    node: &Node,
+    commit: impl Future<Output = pailfs_vfs::Result<()>>,
+) -> pailfs_vfs::Result<()> {
+    let (world, snapshots) = (node.get_world(), SnapshotSet::open(&node.volume).await?);
+    let (random, poll_interval) = (world.get_random(), world.settings.options.poll_interval);
+    drop(snapshots.wait_for_latest().await?);
+    sleep(poll_interval * 32).await;
+    commit.await?;
+    let expected = world.checker.lock().get_completed_version(world.get_time());
+    sleep(MAX_STALENESS + random.generate_duration(poll_interval * 10)).await;
+    let state = if node.volume.is_dormant() { "a dormant" } else { "an idle" };
+    world.count_event(&format!("short failure of {state} reader"));
+    {
+        let mut history = node.connection.history.lock();
+        let duration = random.generate_duration(MIN_OUTAGE_DURATION - Duration::from_secs(1));
+        (history.partitioned_until, history.does_partition_reset) =
+            (world.get_time() + duration, true);
+    }
+    let version = snapshots.wait_for_latest().await?.version;
+    assert!(version >= expected, "freshness: a short failure gave version {version}");
+    Ok(())
+}
+
 pub(super) fn check_freshness(node: &Node, version: Version, arrived_at: Duration) {
     let world = node.get_world();
     let required_at = arrived_at.saturating_sub(MAX_STALENESS);
@@ -139,9 +166,10 @@ pub(super) fn check_freshness(node: &Node, version: Version, arrived_at: Duratio
         return world.count_event("fresh snapshot");
     }
     // Pauses and throttling are no excuse; only requests without a timely reply are.
-    let unreachable_until = node.connection.history.lock().unreachable_until;
+    let history = node.connection.history.lock();
     assert!(
-        unreachable_until.is_some_and(|time| time >= arrived_at),
+        history.unreachable_until >= Some(arrived_at)
+            && history.had_outage(arrived_at, world.get_time()),
         "freshness: process {} got version {version} at {arrived_at:?}, expected {expected}",
         node.get_id()
     );

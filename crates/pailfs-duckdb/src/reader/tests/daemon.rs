@@ -94,6 +94,8 @@ impl Daemon {
             volume_id: 1,
             version,
             is_reachable: true,
+            failure_duration: Duration::ZERO,
+            has_outage: false,
             failed_poll_age: None,
             series_id: 1,
             first_version: Some(0),

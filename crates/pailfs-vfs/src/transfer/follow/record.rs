@@ -36,11 +36,8 @@ impl RecordWriter {
         progress: &Mutex<FollowerProgress>,
         source: &Reader,
     ) -> Result<Infallible> {
-        let source_volume = source.get_head().snapshot.get_volume().clone();
         loop {
-            let source_error = (!source.is_store_reachable())
-                .then(|| source_volume.get_store().get_last_error().unwrap_or_default());
-            progress.lock().update_interruption(source_volume.get_time(), source_error);
+            progress.lock().update_interruption(source);
             self.store_record(progress).await?;
             sleep(RECORD_INTERVAL).await;
         }
@@ -52,12 +49,12 @@ impl RecordWriter {
         let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
         let store = volume.get_store().with_retry_policy(policy);
         loop {
-            let (body, condition) = {
+            let (body, condition, is_interrupted) = {
                 let (record, condition) = &mut *self.state.lock();
                 record.sequence += 1;
-                progress.lock().fill_record(record);
-                record.created_at = volume.get_time().as_nanos() as u64;
-                (record.encode(), condition.clone())
+                let progress = progress.lock();
+                progress.fill_record(record, volume.get_time());
+                (record.encode(), condition.clone(), progress.interruption.is_some())
             };
             match store.put_if(FOLLOWER_RECORD_KEY, body, condition).await? {
                 PutOutcome::Applied(etag) => {
@@ -65,7 +62,7 @@ impl RecordWriter {
                     (record.stored_sequence, record.stored_at) =
                         (record.sequence, now.as_nanos() as u64);
                     *condition = Condition::IfMatch(etag);
-                    progress.lock().stored_record = Some((now, record.interruption.is_some()));
+                    progress.lock().stored_record = Some((now, is_interrupted));
                     return Ok(());
                 }
                 PutOutcome::Superseded(other) => {

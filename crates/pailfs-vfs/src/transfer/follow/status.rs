@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use pailfs_engine::format::{FollowerRecord, Manifest};
-use pailfs_engine::{Head, Version};
+use pailfs_engine::{Head, Reader, Version};
+use pailfs_store::MAX_EVIDENCE_GAP;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::reader::FOLLOWER_SILENCE_TIMEOUT;
 use crate::transfer::Progress;
 
-/// An interruption ends once the lag is below this, so that no reader has to wait afterwards.
+/// A follower that has stored no record for this long is unhealthy.
+const FOLLOWER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An interruption ends once the lag is below this.
 const CAUGHT_UP_LAG: Duration = Duration::from_secs(5);
 /// With a higher lag, the replica's readers cannot meet the freshness bound.
 const MAX_HEALTHY_LAG: Duration = Duration::from_secs(15);
@@ -21,17 +23,9 @@ pub(super) enum Interruption {
     /// Both stores answer, and the commits since the start or since an outage are being copied.
     CatchUp,
     Failure(String),
+    /// The source's store has been unreachable for the duration of an outage.
+    Outage(String),
     Stop,
-}
-
-impl Interruption {
-    fn describe(&self) -> String {
-        match self {
-            Self::CatchUp => "the follower is catching up".into(),
-            Self::Failure(cause) => cause.clone(),
-            Self::Stop => "the follower has stopped".into(),
-        }
-    }
 }
 
 /// The health of a follower. Only `Following` is healthy.
@@ -72,7 +66,7 @@ pub(super) struct FollowerProgress {
     /// The replica's `sync_version`, and the time as of which it was the source's newest.
     pub confirmation: Option<(Version, Duration)>,
     pub interruption: Option<Interruption>,
-    /// When the PUT of the last record was acknowledged, and whether that has an interruption.
+    /// When the PUT of the last record was acknowledged, and whether it was sent in an interruption.
     pub stored_record: Option<(Duration, bool)>,
     /// The time of the last confirmation, which outlasts a session.
     confirmed_at: Option<Duration>,
@@ -114,24 +108,42 @@ impl FollowerProgress {
         self.confirmed_at.map(|confirmed_at| now.saturating_sub(confirmed_at))
     }
 
-    /// Precedes each record. `source_error` is set while the source's store is unreachable.
-    pub fn update_interruption(&mut self, now: Duration, source_error: Option<String>) {
+    /// Precedes each record.
+    pub fn update_interruption(&mut self, source: &Reader) {
+        let volume = source.get_head().snapshot.get_volume().clone();
+        let now = volume.get_time();
         let silence = now - std::mem::replace(&mut self.checked_at, now);
         let was_interrupted = self.interruption.is_some() || silence > FOLLOWER_SILENCE_TIMEOUT;
         let is_behind = self.get_lag(now).is_none_or(|lag| lag > CAUGHT_UP_LAG);
-        self.interruption = match source_error {
-            Some(cause) => {
-                Some(Interruption::Failure(format!("the source is unreachable: {cause}")))
-            }
-            None => (was_interrupted && is_behind).then_some(Interruption::CatchUp),
+        let describe_failure = || {
+            let cause = volume.get_store().get_last_error().unwrap_or_default();
+            format!("the source is unreachable: {cause}")
+        };
+        self.interruption = if source.has_outage() {
+            Some(Interruption::Outage(describe_failure()))
+        } else if !source.is_store_reachable() {
+            Some(Interruption::Failure(describe_failure()))
+        } else {
+            (was_interrupted && is_behind).then_some(Interruption::CatchUp)
         };
     }
 
-    pub fn fill_record(&self, record: &mut FollowerRecord) {
+    pub fn fill_record(&self, record: &mut FollowerRecord, now: Duration) {
+        record.created_at = now.as_nanos() as u64;
         record.sync_version = self.confirmation.map_or(0, |(version, _)| version.0);
         record.confirmed_at = self.confirmation.map(|(_, time)| time.as_nanos() as u64);
         record.source_version = self.source_version.unwrap_or_default().0;
-        record.interruption = self.interruption.as_ref().map(Interruption::describe);
+        // Readers suspend the freshness bound for an interruption in the record.
+        record.interruption = match &self.interruption {
+            Some(Interruption::Outage(cause)) => Some(cause.clone()),
+            // With this lag, the replica meets the bound until the stop has lasted as long as an outage.
+            Some(Interruption::Stop)
+                if self.get_lag(now).is_some_and(|lag| lag <= MAX_EVIDENCE_GAP) =>
+            {
+                Some("the follower has stopped".into())
+            }
+            _ => None,
+        };
     }
 
     /// `target_error` is the last error of the target's store.
@@ -140,7 +152,9 @@ impl FollowerProgress {
         let is_target_silent = (self.stored_record)
             .is_some_and(|(stored_at, _)| now.saturating_sub(stored_at) > FOLLOWER_SILENCE_TIMEOUT);
         let (state, error) = match &self.interruption {
-            Some(Interruption::Failure(cause)) => (FollowerState::Unreachable, Some(cause.clone())),
+            Some(Interruption::Failure(cause) | Interruption::Outage(cause)) => {
+                (FollowerState::Unreachable, Some(cause.clone()))
+            }
             _ if is_target_silent => {
                 let cause = target_error.unwrap_or_else(|| "it has not answered".into());
                 (FollowerState::Unreachable, Some(format!("the target is unreachable: {cause}")))

@@ -1,0 +1,35 @@
+# One definition of an outage
+
+## Problem
+
+Only an outage suspends the freshness bound, and four places decided what one is. The engine took two failed polls and the time since the last reply. The extension took the
+age of the latest version. A mount took one failed poll. A replica's reader took 5 s without a record, or any interruption in it. The first two counted time in which no
+request was sent, so independent testers (models) got data of any age after 0.4 s of failures: from a dormant reader, an idle one, and one of a lagging replica.
+
+## Decision
+
+`crates/pailfs-store/src/outage.rs` measures the interval that failed requests cover since the last reply. `Reader::has_outage` compares it with 12 s, and the extension,
+the links and the follower take that result. The shorter state, "unreachable", remains for the status, for keeping snapshots, and for the prompt errors of `max_staleness` and `min_version`.
+It never gives old data.
+
+| Question | Options | Choice |
+|---|---|---|
+| An interval without requests | Omit it from the sum; start again | Start again after 3 s. That is 15 s less 12 s, so a commit that was made in a shorter interval is never late without 12 s of failures. With a sum, two short failures an hour apart are an outage |
+| A silent request | Count its end; count its duration | From its last byte, the last pause or the last reply, whichever is latest. Otherwise a silent outage takes 24 s |
+| A follower that is catching up | Exempt, as before; exempt only after a real outage; never exempt | Never. A restarted follower cannot know how long it was down, and any other reader that is behind makes its requests wait. Only the files from before its first copy stay readable, with an unknown staleness |
+| A follower's clean stop | A new field in the record; always exempt; exempt if its lag is at most 3 s | The last. The replica then meets the bound for 12 s anyway, a new reader need not wait, and the format is unchanged |
+| A refusal before the failures | Ignore it until the lease ends; no outage until a read is answered | The second, for polls only. The refusal of another read can mean a missing key |
+
+These options were compared by reading the code, and the chosen ones ran in the simulation. Its checker now has its own record of unanswered requests, and accepts an old version only after 12 s of them.
+
+## Costs and limits
+
+- The first request of a dormant reader in an outage waits 12 s, where it waited 0.6 s if connections were refused. A mount's `refresh` link waits as long, and its `latest` link for up to 3 s, once in each outage.
+- A replica's queries wait while its follower catches up. A killed follower is noticed after 12 s instead of 5 s.
+- A follower that can store no record for 12 s counts as stopped, whatever the cause. Its readers get the same replies if it is throttled as if it is dead, so they cannot tell these apart.
+- A follower of the previous release still reports its catch-up as an interruption.
+
+## Wrong guesses
+
+- With the longer wait, a dormant reader whose poll had just succeeded failed with "the lease cannot be renewed" when the failures began before its lease's PUT. Seed 189 of the simulation showed it. A
+  failed renewal now ends a request only while the store replies to others.

@@ -1,0 +1,95 @@
+"""Only 12 s of failed requests suspend the freshness bound, however old a reader's version is."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import pailfs
+from e2e.commands import run_expecting_error
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows
+from e2e.test_dormancy import OPTIONS, wait_until_dormant
+from e2e.test_outage_end import read_version
+from testkit.aws_mocks import MockServer, build_s3_error
+
+# A waiting request causes this many in about 2 s.
+FAILED_REQUEST_COUNT = 20
+
+
+def test_dormancy_is_no_outage(store, url, writer, open_reader):
+    reader = open_reader(idle_timeout=0.1, attach_options=OPTIONS)
+    assert count_rows(reader) == 1
+    wait_until_dormant(url, "reader")
+    writer.execute("INSERT INTO items VALUES (1)")
+    time.sleep(FRESHNESS_BOUND_SECONDS)
+    with store.add_rule("error", client="reader", count=FAILED_REQUEST_COUNT) as rule:
+        assert count_rows(reader) == 2
+        rule.wait_until_triggered(FAILED_REQUEST_COUNT)
+
+
+def test_refresh_link_waits_through_a_short_failure(store, writer, start_mount):
+    mount = start_mount("reader")
+    with store.add_rule("error", client="reader") as first_rule:
+        first_rule.wait_until_triggered(4)
+        writer.execute("INSERT INTO items VALUES (1)")
+        store.add_rule("error", client="reader", count=FAILED_REQUEST_COUNT)
+    assert read_version(mount, "refresh") >= writer.version
+
+
+def test_outage_does_not_restore_revoked_access(store, writer, open_reader):
+    reader = open_reader()
+    assert count_rows(reader) == 1
+    with store.add_rule("error", client="reader", status=403) as refusal:
+        refusal.wait_until_triggered(2)
+        outage = store.add_rule("reset", client="reader")
+    with outage:
+        outage.wait_until_triggered()
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        with pytest.raises(pailfs.StaleSnapshotError, match="access denied"):
+            count_rows(reader)
+    assert count_rows(reader) == 1
+
+
+def test_lag_of_a_follower_is_no_outage(regions, writer):
+    """Neither throttling of the follower nor a short failure of the reader makes it one."""
+    east, west = regions.stores["east"], regions.stores["west"]
+    regions.start_follower().wait_for_version(writer.version)
+    reader = regions.open_reader()
+    assert count_rows(reader) == 1
+    with ThreadPoolExecutor() as pool:
+        with east.add_rule("error", client="follower", key_contains="logs/"):
+            writer.execute("INSERT INTO items SELECT hash(range) >> 1 FROM range(1, 200_001)")
+            with west.add_rule("error", client="follower", status=503):
+                time.sleep(7)
+            time.sleep(FRESHNESS_BOUND_SECONDS - 7)
+            row_count = pool.submit(count_rows, reader)
+            with west.add_rule("error", client="reader", count=FAILED_REQUEST_COUNT) as rule:
+                rule.wait_until_triggered(FAILED_REQUEST_COUNT)
+        assert row_count.result(60) == 200_001
+
+
+def test_failure_of_azures_token_service_fails_no_request(monkeypatch):
+    """The token is due for renewal from the start, and each request has to be repeated."""
+    token = json.dumps({"access_token": "token", "token_type": "Bearer", "expires_in": 200})
+    token_replies = iter([(200, {}, token)])
+    failed_paths = set()
+
+    def handle_store_request(request):
+        # `object_store` reuses such a token for 0.1 s.
+        time.sleep(0.15)
+        if request.path in failed_paths:
+            return build_s3_error(404, "BlobNotFound")
+        failed_paths.add(request.path)
+        return build_s3_error(500, "InternalError")
+
+    with (
+        MockServer(lambda _: next(token_replies, (500, {}, "{}"))) as token_service,
+        MockServer(handle_store_request) as server,
+    ):
+        monkeypatch.setenv("AZURE_STORAGE_ACCOUNT", "account")
+        monkeypatch.setenv("AZURE_STORAGE_SERVICE_ENDPOINT", f"{server.endpoint}/account")
+        monkeypatch.setenv("AZURE_AUTHORITY_HOST", token_service.endpoint)
+        for name in ("AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"):
+            monkeypatch.setenv(name, "dummy")
+        assert "does not exist" in run_expecting_error("status", "az://container/db")
