@@ -10,6 +10,8 @@
 
 **Rejected.** Listing all of `commits/`: at 50 commits a second that is about 11 pages, twice in each takeover (computed). A check lists the key prefixes of the 5,000 to 15,000 versions around the manifest's. Counting a copy's receipt as evidence: it would block the writers of every byte copy that is put back on purpose.
 
+**Failed attempt.** At first `repair` took any later segment for a lost commit, and refused a volume whose last writer had committed nothing. It now reads that segment.
+
 **Cost.** One listing, or two, in parallel with the others of each check. `gc` makes them in a round trip of their own. A command that finds a rollback now waits up to 65 s for a throttled record first.
 
 **Test.** `each_record_alone_shows_a_rollback_to_each_command` and `faulty_record_gives_the_right_data_or_is_named`.

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{ETag, ObjectInfo};
 
-use crate::format::NamedSnapshotState::{Confirmed, Pending};
+use crate::format::NamedSnapshotState::{Confirmed, Deleted, Pending};
 use crate::format::{
     Envelope, Format, NamedSnapshotRecord, SnapshotSummary, SnapshotSummaryEntry, WriterId,
 };
@@ -54,6 +54,13 @@ pub(crate) type ListedRecord = (SnapshotName, ObjectInfo);
 fn suggest_deletion(error: Error) -> Error {
     let Error::Corrupt { key, cause } = error else { return error };
     Error::corrupt(&key, format!("{cause}; put the snapshot's record back, or delete this object"))
+}
+
+fn is_tombstone_size(size: u64) -> bool {
+    let create_tombstone = |format| NamedSnapshotRecord { format, nonce: [0; 8], state: Deleted };
+    [Format::V1, Format::V2]
+        .map(|format| create_tombstone(format).encode().len() as u64)
+        .contains(&size)
 }
 
 /// Some stores quote an ETag in a header and not in a listing.
@@ -139,7 +146,7 @@ impl Volume {
     ) -> Result<Option<NamedSnapshotInfo>> {
         let entry = match find_entry(known, &record.1) {
             Some(entry) => Some(Ok(entry.clone())),
-            None => self.download_entry(record.1.key.clone()).await?.map(|(_, entry)| entry),
+            None => self.download_entry(record.1.clone()).await?.map(|(_, entry)| entry),
         };
         Ok(entry.transpose()?.and_then(|entry| describe_snapshot(record.clone(), &entry)))
     }
@@ -149,14 +156,14 @@ impl Volume {
         records: Vec<ListedRecord>,
     ) -> Result<Vec<Result<NamedSnapshotInfo>>> {
         let known = self.read_known_entries(&records).await?;
-        let (mut outcomes, mut unknown_keys) = (BTreeMap::new(), Vec::new());
+        let (mut outcomes, mut unknown_objects) = (BTreeMap::new(), Vec::new());
         for (_, object) in &records {
             match find_entry(&known, object) {
                 Some(entry) => drop(outcomes.insert(object.key.clone(), Ok(entry.clone()))),
-                None => unknown_keys.push(object.key.clone()),
+                None => unknown_objects.push(object.clone()),
             }
         }
-        let reads = stream::iter(unknown_keys).map(|key| self.download_entry(key));
+        let reads = stream::iter(unknown_objects).map(|object| self.download_entry(object));
         let downloads: Vec<_> =
             reads.buffer_unordered(CONCURRENT_RECORD_READS).try_collect().await?;
         let mut cache = self.known_snapshots.lock();
@@ -178,13 +185,17 @@ impl Volume {
     /// repaired, so its error stops collection.
     async fn download_entry(
         &self,
-        key: String,
+        ObjectInfo { key, size, .. }: ObjectInfo,
     ) -> Result<Option<(String, Result<SnapshotSummaryEntry>)>> {
         let is_valid_name = key[SNAPSHOT_PREFIX.len()..].parse::<SnapshotName>().is_ok();
         if !is_valid_name && !starts_with(&self.store, &key, NamedSnapshotRecord::MAGIC).await? {
             return Ok(None);
         }
         let Some(object) = self.store.get(&key).await? else {
+            // The store has changed the name in its listing, so a creation has left a tombstone.
+            if is_tombstone_size(size) {
+                return Ok(None);
+            }
             let error = Error::corrupt(&key, "the store lists it, and has no object with that key");
             return Ok(Some((key, Err(error))));
         };

@@ -165,6 +165,7 @@ impl Reader {
                 selection.map_err(|error| journal_error.clone().unwrap_or(error))?;
             if end_time.is_none()
                 && let Some(head) = volume.read_segment_after(points[index].version).await?
+                && head.sync_version > points[index].version
                 && let Some(reader) = Self::open_journaled(volume, head.clone()).await?
             {
                 let gap = HistoryGap::after_commit(head.sync_version, None);

@@ -39,7 +39,7 @@ impl Volume {
     }
 
     /// Returns the newest manifest of the segment `name`, unless it has been deleted.
-    pub(super) async fn read_segment(&self, name: &SegmentName) -> Result<Option<Manifest>> {
+    pub(crate) async fn read_segment(&self, name: &SegmentName) -> Result<Option<Manifest>> {
         let key = name.format_key();
         let Some(object) = self.store.get(&key).await? else { return Ok(None) };
         let manifest = Manifest::decode(&key, &object.body)?;

@@ -110,6 +110,14 @@ impl LostManifest {
         let StoredEvidence { mut evidence, snapshot_error, .. } =
             volume.read_evidence(manifest.version, &LeaseEtags::new(), |_| false).await?;
         evidence.leases.extend(leases);
+        // A writer that commits nothing stores no restore point, but can store a segment.
+        if let Some(name) = evidence.segments.iter().max_by_key(|name| name.origin.version)
+            && let Ok(Some(last)) = volume.read_segment(name).await
+            && last.sync_version == manifest.sync_version
+            && last.is_descendant_of(manifest.get_origin())
+        {
+            evidence.segments.clear();
+        }
         let records = volume.read_intact_records(manifest).await?;
         if let Some(error) = snapshot_error {
             return Ok(Some(error.to_string()));
