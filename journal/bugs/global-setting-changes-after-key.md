@@ -14,7 +14,9 @@ aggregate then reuses no partial either. Comparing the values would miss a `SET`
 **Wrong guess:** `list_sort` did not share the fault of the partials, in the test that shows it for `TimeZone`. The test never hit the parser's
 interval on the old code, so that part of the fix rests on reading.
 
-**Cost:** an aggregate that runs during any global `SET`, even of the same value, scans its whole window or records nothing.
+**Cost:** an aggregate that runs during any global `SET`, even of the same value, scans its whole window or records nothing. With all
+fixes of reuse, a template's hit took 0.98 and 1.03 times the CPU time of `c98c3b9c`, and a sliding aggregate 1.02 and 1.08 times. Each is the median
+of 80 alternating batches on one core of a loaded machine. The `tenants` and `sliding` benchmarks were not run.
 
 **Tests:** `test_global_setting_can_change_between_the_binding_and_the_scan`, `test_global_setting_can_change_during_planning`, and
 `_check_global_setting` of the differential test.

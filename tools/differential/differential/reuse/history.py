@@ -15,6 +15,7 @@ from duckdb import DuckDBPyConnection
 from differential.history import HistoryOptions
 from differential.reuse.changes import Changes
 from differential.reuse.clients import Client
+from differential.reuse.interference import Interference
 from differential.reuse.queries import EXTREMES_QUERY, Panel
 from differential.routes import READER_ALIAS, ROUTES, PythonRoute, Session, wait_for_version
 from testkit.mount import run_pailfs
@@ -23,6 +24,7 @@ _PANEL_COUNT = 12
 _QUERIES_PER_CLIENT = 5
 _BURST_LENGTHS = (0, 0, 6)
 _MAX_HELD_COUNT = 2
+_STEPS_PER_INTERFERENCE = 4
 _IDLE_TIMEOUT_SECONDS = 0.001
 _POLL_INTERVAL_SECONDS = 0.02
 _SNAPSHOT_NAME = "reuse"
@@ -65,8 +67,11 @@ class ReuseHistory:
             )()
             self._open_held_session = self._route.open_reader(self._cleanup)
             self._cleanup.callback(self._release_held_clients, 0)
-            for _ in range(self._options.step_count):
+            interference = Interference(Random(self._options.seed), self._log)
+            for index in range(self._options.step_count):
                 self._check_readers()
+                if index % _STEPS_PER_INTERFERENCE == 0:
+                    self._check_interference(interference)
                 for _ in range(self._generator.choice([1, 1, 1, 2, 4])):
                     self._run_step()
             self._check_readers()
@@ -192,6 +197,12 @@ class ReuseHistory:
         with ExitStack() as stack:
             # The instance of the held clients also serves the newest version.
             self._check_client(self._open_client("newest", self._open_held_session(), stack))
+
+    def _check_interference(self, interference: Interference) -> None:
+        """Use a new instance, since the case changes its global settings or its aliases."""
+        with self._route.attach_reader({}) as instance, self._reference.cursor() as reference:
+            wait_for_version(instance, self._writer.read_version())
+            self._answer_count += interference.check_next_case(instance, reference, self._panels)
 
     def _open_client(self, name: str, session: Session, stack: ExitStack) -> Client:
         """Return a client that keeps the newest version until `stack` closes."""
