@@ -6,6 +6,7 @@ from e2e.conftest import (  # noqa: F401
     cleanup,
     open_reader,
     open_writer,
+    regions,
     start_mount,
     start_python,
     store,
