@@ -5,11 +5,9 @@ import json
 import duckdb
 import pytest
 
-from e2e.commands import list_names, run_successfully
-from e2e.support import wait_until
+from e2e.commands import list_names, run_successfully, select_newest_point
 from golden.generate import compute_digests
 from golden.upload import upload_golden_volume
-from testkit.mount import run_pailfs
 
 
 @pytest.fixture(params=["format-1", "format-2", "format-3", "release-c98c3b9c"])
@@ -51,9 +49,7 @@ def test_history_and_settings_of_format_2(store, url, tmp_path):
         "min_age_seconds": 3600,
         "commit_window_seconds": 0,
     }
-    # The upload has given the restore points the current time, rounded up to a second.
-    arguments = ["export", url, tmp_path / "point", "--at=0s", "--keep-wal"]
-    wait_until(lambda: run_pailfs(*arguments).returncode == 0)
+    run_successfully("export", url, tmp_path / "point", select_newest_point(url), "--keep-wal")
     assert compute_digests(tmp_path / "point") == expected_digests["restore_point"]
 
 
