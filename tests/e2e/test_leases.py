@@ -192,14 +192,17 @@ def test_collected_snapshot_is_reported_as_expired(store, snapshot_content, url,
 
 
 def test_health_warns_before_a_client_loses_its_snapshot(snapshot_content, start_mount):
-    mount = start_mount("reader", options=READER_OPTIONS)
+    """The warning lasts for the last third of the lease, in which all of these checks must run."""
+    lease_seconds = 45
+    options = [*METRICS_OPTIONS, f"--lease-duration={lease_seconds}s", "--cache-size=0"]
+    mount = start_mount("reader", options=options)
     with (mount.latest / "x.duckdb").open("rb") as stream:
         replace_content(start_mount, 100)
         wait_until(lambda: get_health_state(mount) == (503, "degraded"))
         assert stream.read() == snapshot_content
         status = mount.get_status()
         assert "must reopen" in status["error"]
-        assert status["oldest_open_snapshot_age_seconds"] > LEASE_SECONDS / 2
+        assert status["oldest_open_snapshot_age_seconds"] > lease_seconds / 2
         assert "pailfs_oldest_open_snapshot_age_seconds{" in send_request(mount, "/metrics")[1]
         assert "oldest open" in run_successfully("status", mount.mountpoint)
     wait_until(lambda: mount.get_status()["oldest_open_snapshot_age_seconds"] is None)
