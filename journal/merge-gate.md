@@ -123,7 +123,7 @@ between processes. A first attempt to reproduce the resets, with 2,000 refused P
 A third hook logged the share of its timeout that each wait used, in 86 of the longest tests and in a part of a whole run. The largest was 61%, for fixed
 timers of the product.
 
-These tests also failed, and are unchanged. Each tests a timeout of the product or samples a running operation, and needs a stall of the given length.
+These tests also failed, and were left until [the next round](#barriers-and-fixed-seeds). Each tests a timeout of the product or samples a running operation, and needs a stall of the given length.
 
 | Test | Stall |
 |---|---|
@@ -132,8 +132,35 @@ These tests also failed, and are unchanged. Each tests a timeout of the product 
 | `test_idle_connections_do_not_delay_a_member`, `test_health_warns_before_a_client_loses_its_snapshot`, `test_old_write_transaction_can_commit_while_another_commit_waits` | 3 s or more |
 | `test_scan_on_a_mount_evicts_nothing_that_other_handles_read` | Half of all downloads delayed by up to 2 s |
 
+## Barriers and fixed seeds
+
+The three perturbations are now `scripts/test-perturbed`. Its slow tail delays 3% of all requests, since the emulator knows nothing of log objects.
+
+`scripts/test-rust`, `scripts/test` and `tests/conftest.py` fix the seeds of proptest, of Python's string hashes and of its `random` module. Payloads from
+`os.urandom` and SQL's `random()` stay unseeded: they only have to be incompressible. The product's own randomness is also unseeded.
+
+A test of `pailfs status` without a target has its own network namespace, and the command runs in a mount namespace without other tests' mounts. Those are its
+only two sources, so a PID namespace would add nothing.
+
+| Test | What depended on time | Replacement |
+|---|---|---|
+| `test_waiting_commits_share_one_checkpoint` | The idle publish of the WAL's removal added a version before the test read it. The review had suspected the commits' order, but each transaction blocks the checkpoint | Every manifest PUT after the first is blocked |
+| `test_sigint_follows_a_saved_commit` | SIGINT rightly ends a commit that has waited for 1 s | The client's monotonic clock is frozen |
+| `test_idle_connections_do_not_delay_a_member` | The idle connections' timeout of 3 s | The daemon's monotonic clock is frozen, so a member that needed that timeout would never be served |
+| `test_staged_change_of_root_belongs_to_the_volumes_owner` | A slow `fsync` of 1.1 s | The file's `fsync` blocks. Blocking every `fsync` failed, because one of a directory comes first |
+| `test_index_build_reports_its_progress` | Sampling | It reads the progress bar's output, which has every change |
+| `test_checkpoint_that_doubles_the_database_stays_within_the_bounds` | Sampling | The command blocks on a full pipe before it exits, so the memory's peak is exact. The disk's peak is still sampled: a stall can hide an excess, but cannot fail the test |
+| `test_old_write_transaction_can_commit_while_another_commit_waits` | A gap of 5 s between two statements cancels the transaction | One call runs the transaction, and blocks in a function. The product's grace period of 30 s still leaves only 17 s for a stall |
+| `test_health_warns_before_a_client_loses_its_snapshot` | Its checks had the last 4 s of a 12 s lease | No barrier: a lease of 45 s gives them 15 s |
+
+Leases use `CLOCK_BOOTTIME` through the vDSO, which a preloaded library cannot freeze.
+
+**A failed attempt.** `test_late_heartbeats_do_not_lengthen_the_timeout` is unchanged, and passed 20 of 20 rounds on three loaded cores. Three versions blocked the
+standby's poll until the late heartbeat was stored, and passed 16, 19 and 16 of 20: in the others the symptom was absent. Longer gaps did not remove that, nor
+did a count without hedged requests. The cause was not found.
+
 ## What remains
 
 - On two cores, the gate's CPU time alone takes over 160 minutes (computed).
-- A test can still observe another test's processes: the tests of `pailfs status` read every mount and daemon of the machine.
+- `test_scan_on_a_mount_evicts_nothing_that_other_handles_read` is unchanged. Its failure with half of all downloads delayed by up to 2 s is not explained.
 - Debian's packages are not pinned, nor are the build requirements of the wheel.

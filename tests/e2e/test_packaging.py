@@ -19,10 +19,9 @@ def test_readme_example_runs_after_pip_install(store, open_reader, tmp_path):
     environment = {
         **{name: value for name, value in os.environ.items() if name != "PAILFS_BINARY"},
         "PATH": f"{tmp_path}/venv/bin{os.pathsep}{os.environ['PATH']}",
-        # Little optimization and a persistent directory keep this test short. Without any
-        # optimization, the futures of `export` overflow the stack.
+        # An unoptimized build in a persistent directory keeps this test short.
         "CARGO_TARGET_DIR": str(REPOSITORY_ROOT / "target/packaging-test"),
-        "CARGO_PROFILE_RELEASE_OPT_LEVEL": "1",
+        "CARGO_PROFILE_RELEASE_OPT_LEVEL": "0",
         "CARGO_PROFILE_RELEASE_LTO": "off",
     }
 

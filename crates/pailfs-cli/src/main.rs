@@ -38,6 +38,8 @@ use commands::{
     copy, export, extension_path, gc, import, install_extension, mount, repair, restore, serve,
     snapshot, unmount, upgrade, verify,
 };
+use futures::TryFutureExt;
+use futures::future::LocalBoxFuture;
 use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
 /// Keeps a DuckDB database file in an S3 bucket: one fenced writer, many snapshot readers.
@@ -110,36 +112,42 @@ enum Command {
     SuperviseClients,
 }
 
-async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+/// Boxes the command's future. In one future for all commands, an unoptimized build would keep a copy
+/// of each on the stack.
+fn start_command(command: Command) -> LocalBoxFuture<'static, anyhow::Result<ExitCode>> {
     if !matches!(command, Command::Mount(_) | Command::Run(_) | Command::Serve(_)) {
         logging::start_command_logging();
     }
-    let result = match command {
-        Command::Run(arguments) => return Ok(commands::run::run_in_mount(arguments).await?.into()),
-        Command::List(arguments) => commands::list::run_list(arguments).await,
-        Command::Delete(arguments) => commands::delete::run_delete(arguments).await,
-        Command::Mount(arguments) => mount::run_mount(arguments).await,
-        Command::Unmount(arguments) => unmount::run_unmount(&arguments),
-        Command::Status(arguments) => commands::status::run_status(arguments).await,
-        Command::Import(arguments) => import::run_import(arguments).await,
-        Command::Export(arguments) => export::run_export(arguments).await,
-        Command::Copy(arguments) => copy::run_copy(arguments).await,
-        Command::Promote(arguments) => commands::promote::run_promote(arguments).await,
-        Command::Verify(arguments) => verify::run_verify(arguments).await,
-        Command::Restore(arguments) => restore::run_restore(arguments).await,
-        Command::Repair(arguments) => repair::run_repair(arguments).await,
-        Command::Serve(arguments) => serve::run_serve(arguments).await,
-        Command::SuperviseClients => mount::supervise_clients(),
-        Command::ExtensionPath => extension_path::print_extension_path(),
-        Command::InstallExtension(arguments) => install_extension::run_install(arguments),
-        Command::Upgrade(arguments) => upgrade::run_upgrade(arguments).await,
-        Command::Gc(arguments) => gc::run_gc(arguments).await,
-        Command::History(arguments) => commands::history::run_history(arguments).await,
-        Command::Retention(arguments) => commands::retention::run_retention(arguments).await,
-        Command::Branch(command) => commands::branch::run_branch(command).await,
-        Command::Snapshot(command) => snapshot::run_snapshot(command).await,
+    let future: LocalBoxFuture<_> = match command {
+        Command::Run(arguments) => {
+            return Box::pin(commands::run::run_in_mount(arguments).map_ok(ExitCode::from));
+        }
+        Command::List(arguments) => Box::pin(commands::list::run_list(arguments)),
+        Command::Delete(arguments) => Box::pin(commands::delete::run_delete(arguments)),
+        Command::Mount(arguments) => Box::pin(mount::run_mount(arguments)),
+        Command::Unmount(arguments) => Box::pin(async move { unmount::run_unmount(&arguments) }),
+        Command::Status(arguments) => Box::pin(commands::status::run_status(arguments)),
+        Command::Import(arguments) => Box::pin(import::run_import(arguments)),
+        Command::Export(arguments) => Box::pin(export::run_export(arguments)),
+        Command::Copy(arguments) => Box::pin(copy::run_copy(arguments)),
+        Command::Promote(arguments) => Box::pin(commands::promote::run_promote(arguments)),
+        Command::Verify(arguments) => Box::pin(verify::run_verify(arguments)),
+        Command::Restore(arguments) => Box::pin(restore::run_restore(arguments)),
+        Command::Repair(arguments) => Box::pin(repair::run_repair(arguments)),
+        Command::Serve(arguments) => Box::pin(serve::run_serve(arguments)),
+        Command::SuperviseClients => Box::pin(async move { mount::supervise_clients() }),
+        Command::ExtensionPath => Box::pin(async move { extension_path::print_extension_path() }),
+        Command::InstallExtension(arguments) => {
+            Box::pin(async move { install_extension::run_install(arguments) })
+        }
+        Command::Upgrade(arguments) => Box::pin(upgrade::run_upgrade(arguments)),
+        Command::Gc(arguments) => Box::pin(gc::run_gc(arguments)),
+        Command::History(arguments) => Box::pin(commands::history::run_history(arguments)),
+        Command::Retention(arguments) => Box::pin(commands::retention::run_retention(arguments)),
+        Command::Branch(command) => Box::pin(commands::branch::run_branch(command)),
+        Command::Snapshot(command) => Box::pin(snapshot::run_snapshot(command)),
     };
-    result.map(|()| ExitCode::SUCCESS)
+    Box::pin(future.map_ok(|()| ExitCode::SUCCESS))
 }
 
 fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
@@ -152,7 +160,7 @@ fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
         Command::SuperviseClients | Command::Serve(_) => 1,
         _ => runtime::count_worker_threads()?,
     };
-    runtime::start_runtime(thread_count)?.block_on(run_command(command))
+    runtime::start_runtime(thread_count)?.block_on(async { start_command(command).await })
 }
 
 fn main() -> ExitCode {

@@ -27,6 +27,9 @@ pub struct WriterArguments {
 }
 
 /// Runs `work` on the result of `open`, and then `close`, which is told whether `work` succeeded.
+///
+/// The futures of `work` and `close` are boxed, and a large `open` should be too. They take up to
+/// 70 KB, which every caller's stack frame would otherwise hold several times.
 pub async fn run_session<S, T>(
     open: impl Future<Output = Result<S>>,
     work: impl AsyncFnOnce(&S) -> Result<T>,
@@ -44,7 +47,7 @@ pub async fn run_session<S, T>(
             // The lease may have been stored already.
             let cleanup = async {
                 if let Ok(session) = open.await {
-                    close(&session, false).await;
+                    Box::pin(close(&session, false)).await;
                 }
             };
             timeout(CLEANUP_TIMEOUT, cleanup).await.unwrap_or(());
@@ -52,10 +55,10 @@ pub async fn run_session<S, T>(
         }
     };
     let result = tokio::select! {
-        result = work(&session) => result,
+        result = Box::pin(work(&session)) => result,
         error = wait_for_signal() => Err(error),
     };
-    release_lease(close(&session, result.is_ok()), result.is_ok()).await;
+    release_lease(Box::pin(close(&session, result.is_ok())), result.is_ok()).await;
     result
 }
 
@@ -171,7 +174,7 @@ pub async fn run_with_writer<T>(
         };
         opened.map_err(suggest_fencing)
     };
-    run_with_opened_writer(volume, open, work).await
+    run_with_opened_writer(volume, Box::pin(open), work).await
 }
 
 /// Runs `work` as the writer of `volume` that `open` returns.

@@ -133,7 +133,7 @@ async fn run_publish(
     let publish = run_with_prepared_snapshot(&volume, selector, prepare, async |publication, _| {
         run_with_opened_writer(
             publication.get_parent(),
-            open_parent(&publication),
+            Box::pin(open_parent(&publication)),
             async |writer| {
                 let copied_bytes =
                     publication.publish_files(writer, &TransferBar::new("publishing")).await?;

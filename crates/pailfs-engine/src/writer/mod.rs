@@ -407,9 +407,9 @@ impl Writer {
             && self.get_snapshot().get_manifest().previous_writers.is_empty();
         if !is_first_load && self.check_failure().is_ok() {
             // The maintenance records its own errors, and the next writer repeats what is left.
-            drop(
-                tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_final_maintenance()).await,
-            );
+            // Unboxed, its future would enlarge the stack frame of every caller.
+            let maintenance = Box::pin(self.run_final_maintenance());
+            drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, maintenance).await);
             self.state.volume.run_final_sweep().await;
         }
         // The last round has usually stored the restore point. If this attempt fails too, the next

@@ -218,13 +218,13 @@ impl<'a> Replacement<'a> {
     /// Publishes the changes as the replica's copy of `source_commit`, even if there are none.
     pub async fn commit_in_replica(self, source_commit: SourceCommit) -> Result<(), Error> {
         let batch = self.batch.unwrap_or_else(|| SortedBatch::new(self.writer, BTreeMap::new()));
-        batch.commit_copy(self.metadata, Some(source_commit)).await.map(drop)
+        Box::pin(batch.commit_copy(self.metadata, Some(source_commit))).await.map(drop)
     }
 
     /// Publishes the changes as one version, if there are any. Returns the bytes that were copied.
     pub async fn commit(self) -> Result<u64, Error> {
         match self.batch {
-            Some(batch) => drop(batch.commit(self.metadata).await?),
+            Some(batch) => drop(Box::pin(batch.commit(self.metadata)).await?),
             None => self.writer.confirm_ownership().await?,
         }
         Ok(self.copied_bytes)
