@@ -41,7 +41,8 @@ def test_running_query_survives_a_failed_rollback_of_its_rows(start_python, tmp_
     process = start_python(f"""
         import contextlib, duckdb
         from extension.attachments import *
-        writer = attach_volume(url, {str(tmp_path / "client")!r}, writer=True, config={{"threads": 1}})
+        config = {{"threads": 1}}
+        writer = attach_volume(url, {str(tmp_path / "client")!r}, writer=True, config=config)
         writer.execute("CREATE TABLE items AS SELECT range AS id, 1 AS value FROM range(2_000_000)")
         query = writer.cursor().execute("CHECKPOINT db; FROM db.items")
         rows = query.fetchmany(10)
