@@ -9,7 +9,10 @@
 **Fix.** A volume reserves one descriptor and a session five, from three quarters of the limit. Without them, the attach is refused. A session's further connections borrow what is free.
 If nothing is, the daemon refuses the connection, and the call waits for one of its session's own. Leaving it in the backlog would deadlock, since a client keeps idle connections for its waiting calls.
 
-**Limit.** The connections to the store have the remaining quarter, but no limit of their own.
+**A regression of the first fix.** A second tester found that a blocked scan then took all of its session's connections, so that commits and polls waited behind it.
+Concurrent reads now leave two connections to other calls, which `blocked_reads_leave_connections_for_other_calls` in `crates/pailfs-client` tests.
+
+**Limit.** The connections to the store have no limit that follows the descriptors'. With a hard limit of 256 or less, a burst of downloads can still delay calls until its idle connections end after 15 s.
 
 **Cost.** Attaches are refused from one session for every 6.7 descriptors. Idle sessions used to fit into about 4 each.
 

@@ -189,12 +189,16 @@ impl Session {
             let is_read = matches!(request, Request::Read { .. });
             let mut call = self.pool.start_call(is_read, &check_wait)?;
             let started_at = Instant::now();
+            let mut new_connection = None;
             let connection = loop {
-                if let Some(connection) = call.take_connection() {
+                if let Some(connection) = call.take_connection(new_connection.take()) {
                     break connection;
                 }
                 match self.join_session(&check_wait) {
-                    Ok(Some(connection)) => break connection,
+                    Ok(Some(connection)) => {
+                        new_connection = Some(connection);
+                        continue;
+                    }
                     // Any failed call of a commit or a checkpoint would end the writer.
                     Err(error)
                         if error.kind != ErrorKind::DaemonFailed

@@ -1,13 +1,13 @@
 //! Divides the process's file descriptors, so that no client takes those that another needs.
 //!
 //! Each volume and each session reserves enough to work, and is refused without them. A session's
-//! further connections borrow the rest. At least an eighth remains for the store and the cache.
+//! further connections borrow the rest. At least a sixteenth remains for the store and the cache.
 
 use pailfs_client::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
-/// The control connection, the wait for changes, and two calls.
+/// The control connection, the wait for changes, a read and one other call.
 const RESERVED_CONNECTION_COUNT: usize = 4;
 /// A session also has a descriptor of its client's process.
 const SESSION_DESCRIPTOR_COUNT: u64 = RESERVED_CONNECTION_COUNT as u64 + 1;
@@ -38,14 +38,14 @@ impl DescriptorPermit {
 
     fn borrow_descriptor() -> Result<Self> {
         let permit = Usage { reserved_count: 0, borrowed_count: 1 };
-        Self::acquire_permit(permit, |usage, limit| usage.count_all() < limit / 8 * 6)
+        Self::acquire_permit(permit, |usage, limit| usage.count_all() < limit / 8 * 7)
     }
 
     fn reserve_descriptors(reserved_count: u64, spare_count: u64) -> Result<Self> {
         let required_count = reserved_count + spare_count;
         Self::acquire_permit(Usage { reserved_count, borrowed_count: 0 }, |usage, limit| {
             usage.reserved_count + required_count <= limit.div_ceil(8) * 6
-                && usage.count_all() + required_count <= limit / 8 * 7
+                && usage.count_all() + required_count <= limit / 16 * 15
         })
     }
 
