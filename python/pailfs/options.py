@@ -1,6 +1,7 @@
 """The arguments that `open_writer` and `open_reader` share. The extension validates them."""
 
 import errno
+import math
 import os
 import re
 from collections.abc import Mapping, Sequence
@@ -51,10 +52,11 @@ class Options:
             raise ValueError(f"attach_options must not contain {', '.join(reserved_names)}")
         for name, value in self.attach_options.items():
             # The text of another type, such as "None", would be a valid encryption key.
-            if not isinstance(value, str | Number | list | os.PathLike):
+            is_nan = isinstance(value, float) and math.isnan(value)
+            if is_nan or not isinstance(value, str | Number | list | os.PathLike):
                 raise TypeError(
                     f"attach_options[{name!r}] must be a str, a number, a bool or a list, "
-                    f"not {type(value).__name__}"
+                    f"not {'NaN' if is_nan else type(value).__name__}"
                 )
         self.attach_options |= {
             "url": url,

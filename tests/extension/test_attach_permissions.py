@@ -50,9 +50,9 @@ def test_permit_of_the_python_package_serves_only_its_own_attach(url, open_harde
         cursor.execute(f"ATTACH 'pailfs:{url}' AS other (main_database true)")
 
 
-@pytest.mark.parametrize("key", [None, b"key", ("key",)])
+@pytest.mark.parametrize("key", [None, b"key", ("key",), float("nan")])
 def test_encryption_key_must_be_text(store, url, key):
-    with pytest.raises(TypeError, match=f"encryption_key.*not {type(key).__name__}"):
+    with pytest.raises(TypeError, match=f"encryption_key.*not ({type(key).__name__}|NaN)"):
         pailfs.open_writer(url, attach_options={"encryption_key": key})
     assert store.list_objects() == {}
 

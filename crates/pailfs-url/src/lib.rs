@@ -17,7 +17,7 @@ const MAX_PREFIX_BYTES: usize = 768;
 const FILE_EXTENSIONS: [&str; 4] = ["duckdb", "ddb", "db", "wal"];
 
 /// A parameter whose name contains one of these can hold a credential.
-const CREDENTIAL_WORDS: [&str; 7] = ["key", "secret", "token", "sig", "pass", "cred", "auth"];
+const CREDENTIAL_WORDS: [&str; 7] = ["key", "secret", "token", "signature", "pass", "cred", "auth"];
 
 const SCHEMES: [(&str, Scheme); 4] =
     [("s3", Scheme::S3), ("gs", Scheme::Gcs), ("az", Scheme::Azure), ("file", Scheme::File)];
@@ -72,7 +72,8 @@ fn has_credential(prefix: &str) -> bool {
     let mut parameters = prefix.split(['?', '&', ';', '#']).skip(1);
     parameters.any(|parameter| {
         let name = parameter.split_once('=').map_or("", |parts| parts.0).to_ascii_lowercase();
-        !name.contains('/') && CREDENTIAL_WORDS.iter().any(|word| name.contains(word))
+        let has_word = CREDENTIAL_WORDS.iter().any(|word| name.contains(word));
+        name == "sig" || (has_word && !name.contains('/'))
     })
 }
 
@@ -257,7 +258,12 @@ mod tests {
             let error = format!("s3://b/v{parameters}").parse::<VolumeUrl>().unwrap_err().0;
             assert!(error.contains("credential") && !error.contains("VALUE"), "{error}");
         }
-        for text in ["s3://b/key=1/token=2", "s3://b/v?region=x", "s3://b/r&d keys/year=2026"] {
+        for text in [
+            "s3://b/key=1/token=2",
+            "s3://b/v?region=x",
+            "s3://b/r&d keys/year=2026",
+            "s3://b/r&design=1",
+        ] {
             assert!(text.parse::<VolumeUrl>().is_ok(), "{text}");
         }
     }
