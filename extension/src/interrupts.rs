@@ -72,14 +72,14 @@ impl Drop for SigintDeferral {
 /// Delays a SIGINT by [`SIGINT_DELAY`] until it is dropped. Python looks for signals while it waits for
 /// the rows of a statement that has committed before them.
 pub(crate) struct ResultDeferral {
-    _drop_signal: Option<Sender<()>>,
+    drop_signal: Option<Sender<()>>,
 }
 
 /// To be called before the commit. Has no effect outside the main thread.
 pub(crate) fn defer_sigints_for_result() -> Box<ResultDeferral> {
     static DEFERRAL_COUNT: AtomicU32 = AtomicU32::new(0);
     if !is_main_thread() || !DOES_SIGINT_CANCEL.load(SeqCst) {
-        return Box::new(ResultDeferral { _drop_signal: None });
+        return Box::new(ResultDeferral { drop_signal: None });
     }
     let id = u64::from(std::process::id()) << 32 | u64::from(DEFERRAL_COUNT.fetch_add(1, SeqCst));
     let end_deferral = move || RESULT_DEFERRAL_ID.compare_exchange(id, 0, SeqCst, SeqCst).is_ok();
@@ -104,7 +104,14 @@ pub(crate) fn defer_sigints_for_result() -> Box<ResultDeferral> {
     if watcher.is_err() {
         end_deferral();
     }
-    Box::new(ResultDeferral { _drop_signal: Some(sender) })
+    Box::new(ResultDeferral { drop_signal: Some(sender) })
+}
+
+impl ResultDeferral {
+    /// Whether Python has a SIGINT from before this deferral, which it would raise after the commit.
+    pub fn has_earlier_sigint(&self) -> bool {
+        self.drop_signal.is_some() && has_unhandled_sigint(Duration::ZERO)
+    }
 }
 
 /// Cancels the query that the main thread is starting, if the last commit has deferred a SIGINT.

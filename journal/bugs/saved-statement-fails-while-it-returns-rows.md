@@ -9,8 +9,10 @@
 **Fix.** Until that query ends, a SIGINT reaches Python 250 ms late, as one during a commit does. Any later error of the query starts with "the statement was saved".
 A lack of memory can fail any operator of the result, so that error cannot be removed.
 
-**Limit.** Ctrl-C still interrupts an `execute` whose result needs more than those 250 ms.
+A second tester found that a SIGINT between the call of `execute` and the query's start had the same effect. The statement now asks Python for a pending one before it commits.
+
+**Limit.** Ctrl-C still interrupts a call that needs more than those 250 ms for the result, and one that fetches it after the query has ended.
 
 **Cost.** Such a statement starts a thread, if Python's main thread runs it.
 
-**Test.** The last two tests of `tests/extension/test_early_commits.py`. The tester's program had no such error in 410 interrupts.
+**Test.** The last three tests of `tests/extension/test_early_commits.py`. The tester's program had no such error in 410 interrupts.

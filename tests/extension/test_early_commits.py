@@ -157,3 +157,25 @@ def test_sigint_is_delayed_while_a_saved_statement_returns_its_rows(start_python
             print(time.monotonic() - started_at)
     """)
     assert float(process.read_line()) >= 0.25
+
+
+def test_sigint_from_before_the_query_prevents_its_early_commit(start_python, tmp_path):
+    process = start_python(f"""
+        import ctypes, functools, operator, signal
+        from extension.attachments import *
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client = attach_volume(url, {str(tmp_path / "client")!r}, writer=True)
+        client.execute("CREATE TABLE items (id INT)")
+        # No bytecode runs between these calls, so the signal is pending when the query begins.
+        send_sigint = functools.partial(getattr(ctypes.CDLL(None), "raise"), int(signal.SIGINT))
+        insert = functools.partial(client.execute, "INSERT INTO items VALUES (1) RETURNING id")
+        try:
+            try:
+                list(map(operator.call, [send_sigint, insert]))
+            finally:
+                signal.signal(signal.SIGINT, signal.SIG_IGN)
+        except BaseException:
+            pass
+        print(client.execute("SELECT count(*) FROM items").fetchall())
+    """)
+    assert process.read_line() == "[(0,)]"

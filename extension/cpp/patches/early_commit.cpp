@@ -106,6 +106,11 @@ struct SavedStatement : ClientContextState {
 
 // DuckDB expects a transaction for as long as a query is active.
 void CommitAndRestart(ClientContext &context) {
+	auto statement = context.registered_state->GetOrCreate<SavedStatement>("pailfs_saved_statement");
+	statement->sigint_deferral = defer_sigints_for_result();
+	if ((*statement->sigint_deferral)->has_earlier_sigint()) {
+		throw InterruptException();
+	}
 	vector<shared_ptr<AttachedDatabase>> databases;
 	for (AttachedDatabase &database : context.ActiveTransaction().OpenedTransactions()) {
 		databases.push_back(database.shared_from_this());
@@ -115,8 +120,6 @@ void CommitAndRestart(ClientContext &context) {
 	auto query_number = context.transaction.GetActiveQuery();
 	context.transaction.ResetActiveQuery();
 	context.query_deadline.SetInvalid();
-	auto statement = context.registered_state->GetOrCreate<SavedStatement>("pailfs_saved_statement");
-	statement->sigint_deferral = defer_sigints_for_result();
 	std::exception_ptr failure;
 	try {
 		context.transaction.Commit();

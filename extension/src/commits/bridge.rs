@@ -89,6 +89,7 @@ pub(crate) mod ffi {
     extern "Rust" {
         type ResultDeferral;
         fn defer_sigints_for_result() -> Box<ResultDeferral>;
+        fn has_earlier_sigint(self: &ResultDeferral) -> bool;
 
         fn choose_route(changes: &ChangeSummary, wal: &WalState) -> Route;
         fn count_thresholds(wal_bytes: u64, threshold_bytes: u64) -> u32;
