@@ -89,7 +89,7 @@ void ScanChange(ClientContext &, TableFunctionInput &input, DataChunk &output) {
 		tables.emplace_back(string(name));
 	}
 	output.data[0].Append(Value::BIGINT(NumericCast<int64_t>(std::exchange(change.version, 0))));
-	output.data[1].Append(change.has_tables ? Value::LIST(LogicalType::VARCHAR, std::move(tables))
+	output.data[1].Append(change.has_tables ? Value::LIST(LogicalType::VARCHAR, tables)
 	                                        : Value(output.data[1].GetType()));
 	output.data[2].Append(Value::BOOLEAN(change.has_definition_change));
 	output.SetChildCardinality(1);
