@@ -159,23 +159,41 @@ def test_sigint_is_delayed_while_a_saved_statement_returns_its_rows(start_python
     assert float(process.read_line()) >= 0.25
 
 
-def test_sigint_from_before_the_query_prevents_its_early_commit(start_python, tmp_path):
+def test_sigint_during_the_parse_fails_no_saved_statement(start_python, tmp_path):
+    """The assertion holds wherever a signal arrives. The long comment makes the parse likely."""
     process = start_python(f"""
-        import ctypes, functools, operator, signal
+        import signal, time
+        from subprocess import PIPE, Popen
         from extension.attachments import *
-        signal.signal(signal.SIGINT, signal.default_int_handler)
         client = attach_volume(url, {str(tmp_path / "client")!r}, writer=True)
         client.execute("CREATE TABLE items (id INT)")
-        # No bytecode runs between these calls, so the signal is pending when the query begins.
-        send_sigint = functools.partial(getattr(ctypes.CDLL(None), "raise"), int(signal.SIGINT))
-        insert = functools.partial(client.execute, "INSERT INTO items VALUES (1) RETURNING id")
-        try:
+        failed_ids, comment = set(), 'x ' * 5_000_000
+        for row_id in range(30):
+            rows = f"SELECT {{row_id}} FROM range(50_000)"
+            statement = f"INSERT INTO items /* {{comment}} */ {{rows}} RETURNING id"
+            started_at = time.monotonic()
+            client.extract_statements(statement)
+            delay = (time.monotonic() - started_at) / 2
+            command = f"read line; sleep {{delay:.4f}}; kill -INT {{os.getpid()}}"
+            sender = Popen(["sh", "-c", command], stdin=PIPE, stdout=PIPE)
             try:
-                list(map(operator.call, [send_sigint, insert]))
-            finally:
+                try:
+                    signal.signal(signal.SIGINT, signal.default_int_handler)
+                    client.execute("SELECT 1")
+                    sender.stdin.close()
+                    try:
+                        client.execute(statement)
+                    except Exception:
+                        failed_ids |= {{row_id}}
+                    os.read(sender.stdout.fileno(), 1)
+                finally:
+                    signal.signal(signal.SIGINT, signal.SIG_IGN)
+            except KeyboardInterrupt:
                 signal.signal(signal.SIGINT, signal.SIG_IGN)
-        except BaseException:
-            pass
-        print(client.execute("SELECT count(*) FROM items").fetchall())
+            os.read(sender.stdout.fileno(), 1)
+            # This delivers a deferred signal, which is then ignored.
+            client.execute("SELECT 1")
+        query = "SELECT DISTINCT id FROM items"
+        print(failed_ids & {{row_id for (row_id,) in client.execute(query).fetchall()}})
     """)
-    assert process.read_line() == "[(0,)]"
+    assert process.read_line() == "set()"
