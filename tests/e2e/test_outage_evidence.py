@@ -93,3 +93,22 @@ def test_failure_of_azures_token_service_fails_no_request(monkeypatch):
         for name in ("AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"):
             monkeypatch.setenv(name, "dummy")
         assert "does not exist" in run_expecting_error("status", "az://container/db")
+
+
+def test_azure_standby_waits_for_its_first_token(monkeypatch, tmp_path):
+    token = json.dumps({"access_token": "token", "token_type": "Bearer", "expires_in": 3600})
+    # That is more than one load of a token has attempts.
+    token_replies = iter([(503, {}, "{}")] * 12)
+    with (
+        MockServer(lambda _: next(token_replies, (200, {}, token))) as token_service,
+        MockServer(lambda _: build_s3_error(403, "AuthorizationFailure")) as server,
+    ):
+        monkeypatch.setenv("AZURE_STORAGE_ACCOUNT", "account")
+        monkeypatch.setenv("AZURE_STORAGE_SERVICE_ENDPOINT", f"{server.endpoint}/account")
+        monkeypatch.setenv("AZURE_AUTHORITY_HOST", token_service.endpoint)
+        for name in ("AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"):
+            monkeypatch.setenv(name, "dummy")
+        options = {"cache_directory": tmp_path, "mount_options": ["--sync-timeout=40s"]}
+        with pytest.raises(pailfs.MountError, match="AuthorizationFailure"):
+            pailfs.open_writer("az://container/db", if_active="wait", **options)
+        assert server.requests[0].headers["authorization"] == "Bearer token"

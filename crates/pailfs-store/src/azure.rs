@@ -34,8 +34,8 @@ struct Client {
     endpoint: String,
 }
 
-/// Configures a client for `url` from the `AZURE_*` variables, and loads the credentials.
-pub(crate) async fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
+/// Configures a client for `url` from the `AZURE_*` variables.
+pub(crate) fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
     let connection_string = env::var("AZURE_STORAGE_CONNECTION_STRING").unwrap_or_default();
     let fields: BTreeMap<_, _> =
         connection_string.split(';').filter_map(|field| field.trim().split_once('=')).collect();
@@ -76,7 +76,7 @@ pub(crate) async fn connect_container(url: &VolumeUrl) -> Result<StoreConnection
     let transport = HttpClient::new(Transport::new(&endpoint, None)?);
     let account = builder.get_config_value(&AzureConfigKey::AccountName).unwrap_or_default();
     let builder = builder.with_endpoint(endpoint.clone()).with_container_name(&url.bucket);
-    let credentials = CachedCredentials::load(builder.clone(), transport).await?;
+    let credentials = CachedCredentials::new(builder.clone(), transport)?;
     let http = HttpClient::new(credentials.clone());
     let objects = builder
         .with_credentials(Arc::new(credentials))

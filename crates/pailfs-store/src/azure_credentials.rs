@@ -15,10 +15,11 @@ use object_store::azure::{AzureCredential, AzureCredentialProvider, MicrosoftAzu
 use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use object_store::{CredentialProvider, RetryConfig, RetryError};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use crate::remote::SharedConnector;
 use crate::remote::credential_cache::{CredentialCache, CredentialSource, LOAD_TIMEOUT};
+use crate::remote::{SharedConnector, create_single_attempt_config};
 use crate::{Result, RetryPolicy, StoreError};
 
 /// A provider hides the expiry of its token, and returns that token until five minutes before it.
@@ -70,19 +71,33 @@ impl CredentialSource<Arc<AzureCredential>> for TokenSource {
 #[derive(Clone)]
 pub(crate) struct CachedCredentials {
     transport: HttpClient,
-    cache: Arc<CredentialCache<Arc<AzureCredential>>>,
+    builder: MicrosoftAzureBuilder,
+    first_provider: AzureCredentialProvider,
+    cache: Arc<OnceCell<CredentialCache<Arc<AzureCredential>>>>,
     is_refused: Arc<AtomicBool>,
 }
 
 impl CachedCredentials {
-    /// Loads the credentials that `builder` selects.
-    pub async fn load(builder: MicrosoftAzureBuilder, transport: HttpClient) -> Result<Self> {
+    /// Uses the credentials that `builder` selects. The first request loads them, so that a process
+    /// which starts in an outage of the network repeats that load with the request.
+    pub fn new(builder: MicrosoftAzureBuilder, transport: HttpClient) -> Result<Self> {
+        let builder = builder.with_http_connector(SharedConnector(transport.clone()));
+        let first_provider =
+            build_provider(&builder.clone().with_retry(create_single_attempt_config()))?;
         let retry_timeout = RetryPolicy::FAIL_FAST.timeout;
-        let builder = (builder.with_http_connector(SharedConnector(transport.clone())))
-            .with_retry(RetryConfig { retry_timeout, ..RetryConfig::default() });
-        let (provider, is_refused) = (Mutex::new(build_provider(&builder)?), Arc::default());
-        let source = TokenSource { builder, provider, is_refused: Arc::clone(&is_refused) };
-        Ok(Self { transport, cache: Arc::new(CredentialCache::load(source).await?), is_refused })
+        let builder = builder.with_retry(RetryConfig { retry_timeout, ..RetryConfig::default() });
+        let (cache, is_refused) = Default::default();
+        Ok(Self { transport, builder, first_provider, cache, is_refused })
+    }
+
+    async fn create_cache(&self) -> object_store::Result<CredentialCache<Arc<AzureCredential>>> {
+        let credential = self.first_provider.get_credential().await?;
+        let source = TokenSource {
+            builder: self.builder.clone(),
+            provider: Mutex::new(self.first_provider.clone()),
+            is_refused: self.is_refused.clone(),
+        };
+        Ok(CredentialCache::new(credential, source))
     }
 }
 
@@ -91,7 +106,7 @@ impl CredentialProvider for CachedCredentials {
     type Credential = AzureCredential;
 
     async fn get_credential(&self) -> object_store::Result<Arc<AzureCredential>> {
-        Ok(self.cache.get_credentials())
+        Ok(self.cache.get_or_try_init(|| self.create_cache()).await?.get_credentials())
     }
 }
 
@@ -101,7 +116,7 @@ impl HttpService for CachedCredentials {
         let reply = self.transport.execute(request).await?;
         if matches!(reply.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
             self.is_refused.store(true, Relaxed);
-            self.cache.report_rejection();
+            self.cache.get().inspect(|cache| cache.report_rejection());
         }
         Ok(reply)
     }

@@ -81,7 +81,7 @@ impl StoreConnection {
             (_, Some(profile)) => Err(StoreError::InvalidConfiguration(format!(
                 "the profile {profile:?} applies only to an s3:// URL, and not to {url}"
             ))),
-            (Scheme::Azure, None) => azure::connect_container(url).await,
+            (Scheme::Azure, None) => azure::connect_container(url),
             (Scheme::Gcs, None) => gcs::connect_bucket(url).await,
             (Scheme::File, None) => Ok(directory::connect_directory(url)),
         }

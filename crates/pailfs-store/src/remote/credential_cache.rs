@@ -40,10 +40,14 @@ struct State<T> {
 impl<T: Clone + Send + 'static> CredentialCache<T> {
     /// Loads the credentials, and keeps reloading them until the cache is dropped.
     pub async fn load(source: impl CredentialSource<T>) -> Result<Self> {
-        let current = Mutex::new(source.load_credentials().await?);
-        let state = Arc::new(State { current, rejection: Notify::new() });
+        Ok(Self::new(source.load_credentials().await?, source))
+    }
+
+    /// Like [`Self::load`], with the first `credentials`.
+    pub fn new(credentials: T, source: impl CredentialSource<T>) -> Self {
+        let state = Arc::new(State { current: Mutex::new(credentials), rejection: Notify::new() });
         let task = tokio::spawn(reload_credentials(state.clone(), source));
-        Ok(Self { state, _reload_task: AbortOnDropHandle::new(task) })
+        Self { state, _reload_task: AbortOnDropHandle::new(task) }
     }
 
     pub fn get_credentials(&self) -> T {
