@@ -8,7 +8,7 @@ import pytest
 
 import pailfs
 from e2e.commands import run_expecting_error
-from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
 from e2e.test_outage_end import read_version
 from testkit.aws_mocks import MockServer, build_s3_error
@@ -95,7 +95,7 @@ def test_failure_of_azures_token_service_fails_no_request(monkeypatch):
         assert "does not exist" in run_expecting_error("status", "az://container/db")
 
 
-def test_azure_standby_waits_for_its_first_token(monkeypatch, tmp_path):
+def test_azure_standby_waits_for_its_first_token(monkeypatch, start_python):
     token = json.dumps({"access_token": "token", "token_type": "Bearer", "expires_in": 3600})
     # That is more than one load of a token has attempts.
     token_replies = iter([(503, {}, "{}")] * 12)
@@ -108,7 +108,6 @@ def test_azure_standby_waits_for_its_first_token(monkeypatch, tmp_path):
         monkeypatch.setenv("AZURE_AUTHORITY_HOST", token_service.endpoint)
         for name in ("AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"):
             monkeypatch.setenv(name, "dummy")
-        options = {"cache_directory": tmp_path, "mount_options": ["--sync-timeout=40s"]}
-        with pytest.raises(pailfs.MountError, match="AuthorizationFailure"):
-            pailfs.open_writer("az://container/db", if_active="wait", **options)
+        process = start_python("pailfs.open_writer('az://container/db', if_active='wait')")
+        wait_until(lambda: server.requests or process.poll() is not None, timeout=120)
         assert server.requests[0].headers["authorization"] == "Bearer token"
