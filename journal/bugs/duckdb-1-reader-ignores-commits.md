@@ -26,4 +26,7 @@ on a loaded machine, with the emulator). Storage version v2.0.0 pays one read of
 **What remains.** DuckDB 1.1.3, 1.2.2, 1.3.2, 1.4.5 and 1.5.6 each gave the writer's answer at 30 versions of format v1.0.0, with inserts, bulk loads, updates and deletes.
 With format v1.3.0, 1.4.5 and 1.5.6 did too, but 1.3.2 read strings as NULL. It does that on a local file too, for a checkpoint of 2.0.1 with `DICT_FSST` and NULLs, so no WAL is involved.
 
+**A regression of the first fix.** A second tester found that the mount's checkpoint vacuumed deleted rows, so its clients had other `rowid`s than the writer.
+It now runs beside an older snapshot, which makes DuckDB keep them. `max_vacuum_tasks = 0` would still drop the row groups that have no row left.
+
 **Tests.** `tests/reports/test_mount_old_readers.py`.

@@ -34,6 +34,17 @@ def test_reader_mount_shows_a_wal_only_if_duckdb_1_cannot_open_its_database(
     assert read_items(reader, directory) == [(1,), (2,)]
 
 
+@pytest.mark.parametrize("client_release", [None, DUCKDB_1_5], ids=["2.0", "1.5"])
+def test_applied_wal_keeps_the_row_ids(mount, start_mount, start_client, client_release):
+    writer = attach_database(start_client(), mount.latest, OLD_FORMAT)
+    writer.run_query("CREATE TABLE items AS SELECT range AS id FROM range(400_000); CHECKPOINT")
+    writer.run_query("DELETE FROM items WHERE id < 150_000; INSERT INTO items VALUES (400_000)")
+    assert (mount.latest / WAL_NAME).exists()
+    directory = start_mount("reader").latest.resolve()
+    reader = attach_database(start_client(client_release), directory, "READ_ONLY")
+    assert reader.run_query("SELECT count(*), bool_and(rowid = id) FROM items") == [(250_001, True)]
+
+
 def test_duckdb_1_4_sees_the_commits_that_overlap_a_checkpoint(mount, start_mount, start_client):
     writer = attach_database(start_client(), mount.latest, OLD_FORMAT)
     writer.run_query(f"{CREATE_ITEMS}; {INSERT}; SET debug_checkpoint_sleep_ms = 3_600_000")

@@ -201,6 +201,16 @@ def recover_database(target: Target, alias: str) -> list[Entry]:
     return []
 
 
+def recover_with_same_row_ids(target: Target, alias: str) -> list[Entry]:
+    """A checkpoint closes the gaps of deleted rows, unless a transaction has an older snapshot."""
+    with target.attach_database(alias) as connection, connection.cursor() as older_connection:
+        older_connection.begin()
+        for reader in (older_connection, connection):
+            query_catalog(reader, alias, "SELECT count(*) FROM schemas")
+        connection.execute(f"CHECKPOINT {quote_name(alias)}")
+    return []
+
+
 def check_indexes(
     connection: duckdb.DuckDBPyConnection, alias: str, old_entries: list[Entry] | None
 ) -> None:
@@ -874,7 +884,7 @@ def serve_requests(extension: str) -> None:
     for line in sys.stdin.buffer:
         request = json.loads(line)
         target, action = Target(extension, **request["target"]), request["action"]
-        operation = partial(recover_database)
+        operation = partial(recover_with_same_row_ids)
         if action != "Recover":
             [(name, arguments)] = action.items()
             operation = partial(OPERATIONS[name], **arguments)
