@@ -26,7 +26,9 @@ def count_words(pages):
 def test_user_manual_is_within_its_word_limit():
     # The limit must never be a reason to omit a known issue.
     pages = list_pages("README.md", "docs/*.md", ":!docs/known-issues.md", ":!docs/internals")
-    assert 0 < count_words(pages) < MAX_USER_MANUAL_WORD_COUNT
+    readme = (REPOSITORY_ROOT / "README.md").read_text()
+    known_issues = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    assert 0 < count_words(pages) - len(known_issues.split()) < MAX_USER_MANUAL_WORD_COUNT
 
 
 def test_internals_are_within_their_word_limit():
