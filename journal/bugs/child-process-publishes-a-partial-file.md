@@ -13,5 +13,6 @@ flush would miss the writes of a child that outlives the opener's descriptor.
 **Cost.** One read of `/proc` for each open for writing, and a scan of the opener's descriptors for each close by another process. Neither was measured.
 
 **What remains.** Every close still counts if the mount cannot inspect the opener, which is another user's process or one outside its PID namespace, or once the opener has closed its own descriptor.
+`test_close_by_the_opener_publishes_nothing_that_a_child_still_writes` is the expected failure.
 
 **Tests.** `tests/reports/test_mount_closes.py`. `test_status_shows_unsynced_bytes` and `test_extension_reader_follows_copies_that_have_equal_headers` again keep their file open while they start children.

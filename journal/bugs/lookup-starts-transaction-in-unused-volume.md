@@ -28,5 +28,6 @@ starts its snapshot, or reports its fence. A query on one reader does not poll a
 
 **Not covered:** an unqualified table, a missing function and a call such as `name.upper()` still search the default database. The hint is
 recognized by DuckDB's symbol on the stack, which a host that links DuckDB statically need not export.
+`test_fenced_default_database_does_not_fail_a_method_call_on_another_volume` is the expected failure.
 
 **Test:** the tests of the default volume, and `test_alters_that_search_each_others_volume_both_end`, in `tests/extension/test_other_volumes.py`.

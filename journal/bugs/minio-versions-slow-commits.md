@@ -16,3 +16,5 @@ Deleting works, but is not in the product. It would destroy versions that the op
 needs `s3:DeleteObjectVersion`, and fails under Object Lock. A manifest under a new key for each commit would be a new storage format.
 
 **Remedy.** `docs/stores.md` says to exclude the volume from versioning.
+
+**Test.** `test_commits_accumulate_no_versions_of_one_key_on_minio` is the expected failure. It counts the versions, and measures no time.

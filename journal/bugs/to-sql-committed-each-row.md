@@ -17,4 +17,4 @@ would change the isolation of every `cursor()`. Both are from the source.
 
 **Cost.** None; the product is unchanged.
 
-**Test.** None.
+**Test.** `test_to_sql_in_a_transaction_makes_one_commit` is the expected failure.

@@ -1,5 +1,7 @@
 """The fixtures of the other suites, and stock DuckDB on a mount with default options."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from e2e.conftest import (  # noqa: F401
@@ -15,6 +17,14 @@ from e2e.conftest import (  # noqa: F401
 from e2e.daemons import create_unique_url  # noqa: F401
 from extension.attachments import create_attach_function  # noqa: F401
 from reports.conftest import start_client  # noqa: F401
+
+
+@pytest.fixture
+def pool(store, cleanup):  # noqa: F811
+    """Ends the store's faults and joins its threads before `cleanup` closes their connections."""
+    with ThreadPoolExecutor() as executor:
+        yield executor
+        store.release_all_rules()
 
 
 @pytest.fixture

@@ -1,24 +1,23 @@
 """Requests that wait, fail or get old data, although the store could serve them."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import wait
 
 import pytest
 
+import pailfs
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
 from extension.attachments import kill_process
-from known_issues.symptoms import KNOWN_ISSUE, check_completion, check_result
+from known_issues.symptoms import (
+    KNOWN_ISSUE,
+    check_completion,
+    check_result,
+    report_matching_error,
+    report_symptom_if,
+)
 
 pytestmark = KNOWN_ISSUE
-
-
-@pytest.fixture
-def pool(store, cleanup):
-    """Ends the store's faults and joins its threads before `cleanup` closes their connections."""
-    with ThreadPoolExecutor() as executor:
-        yield executor
-        store.release_all_rules()
 
 
 def open_cursors(writer, reader):
@@ -66,3 +65,38 @@ def test_throttled_follower_is_no_outage(regions, url, writer, pool):
         query = pool.submit(count_rows, reader)
         wait([query], 30)
     check_result(query.result(60), expected=2, symptom=1)
+
+
+def test_max_staleness_fails_promptly_after_a_daemon_is_killed_in_an_outage(
+    store, writer, open_reader
+):
+    reader = open_reader(idle_timeout=3600)
+    assert count_rows(reader) == 1
+    daemon_pid = get_daemon_pid(reader)
+    store.add_rule("reset", client="reader")
+    time.sleep(FRESHNESS_BOUND_SECONDS)
+    # This query returns once the reader has detected the outage.
+    assert count_rows(reader) == 1
+    # The restart's timeout of 10 s starts after this, so no delay can shorten the measured time.
+    started_at = time.monotonic()
+    kill_process(daemon_pid)
+    with pytest.raises(pailfs.StaleSnapshotError):
+        count_rows(reader, max_staleness=2)
+    wait_seconds = time.monotonic() - started_at
+    report_symptom_if(wait_seconds > 9, f"the error took {wait_seconds:.1f} s")
+
+
+def test_dormant_reader_answers_in_an_outage_if_its_wal_exceeds_the_caches(
+    store, url, writer, open_reader
+):
+    """The WAL has 13 MB, and the daemon's memory cache 4 MiB."""
+    writer.execute("SET checkpoint_threshold = '1GB'")
+    text = "sha256(range::TEXT) || sha256((-range)::TEXT)"
+    writer.execute(f"CREATE TABLE texts AS SELECT {text} FROM range(100_000)")
+    mount_options = ["--cache-size=0", "--memory-limit=16MiB"]
+    reader = open_reader(idle_timeout=0.1, attach_options=OPTIONS, mount_options=mount_options)
+    assert count_rows(reader, "texts") == 100_000
+    wait_until_dormant(url, "reader")
+    store.add_rule("reset", client="reader")
+    with report_matching_error("cannot open version .* from its cache"):
+        assert count_rows(reader, "texts") == 100_000

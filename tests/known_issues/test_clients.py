@@ -1,0 +1,32 @@
+"""Calls of the Python clients that insert many rows."""
+
+import duckdb
+import pandas
+import pytest
+
+from extension.attachments import fetch_row
+from extension.test_host_statements import install_config  # noqa: F401
+from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
+
+pytestmark = KNOWN_ISSUE
+
+
+def test_executemany_uses_a_temporary_macro_without_parentheses(open_writer):
+    writer = open_writer()
+    writer.execute("CREATE TABLE events (id INT, author TEXT DEFAULT current_user)")
+    writer.execute("CREATE TEMPORARY MACRO current_user() AS 'alice'")
+    writer.executemany("INSERT INTO events (id) VALUES (?)", [[1], [2]])
+    authors = writer.execute("SELECT DISTINCT author FROM events").fetchall()
+    check_result(authors, expected=[("alice",)], symptom=[("duckdb",)])
+
+
+@pytest.mark.filterwarnings("ignore:pandas only supports SQLAlchemy")
+def test_to_sql_in_a_transaction_makes_one_commit(url, install_config):  # noqa: F811
+    query = "SELECT pailfs_version(current_database())"
+    with duckdb.connect(f"pailfs:{url}?writer=true", config=install_config) as writer:
+        [first_version] = fetch_row(writer.execute("CREATE TABLE items (id BIGINT)"), query)
+        writer.begin()
+        pandas.DataFrame({"id": range(10)}).to_sql("items", writer, if_exists="append", index=False)
+        writer.commit()
+        commit_count = fetch_row(writer, query)[0] - first_version
+    report_symptom_if(commit_count >= 10, f"10 rows have made {commit_count} commits")

@@ -1,0 +1,101 @@
+"""Queries, readers and volumes that affect an unrelated one."""
+
+from concurrent.futures import wait
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.peer_support import PEER_OPTION
+from e2e.support import wait_until
+from extension.attachments import CREATE_KEYS, KEY_COUNT, fetch_row, get_status
+from extension.test_other_volumes import fence_writer
+from known_issues.symptoms import (
+    KNOWN_ISSUE,
+    check_completion,
+    report_matching_error,
+    report_symptom_if,
+)
+
+pytestmark = KNOWN_ISSUE
+
+
+def test_reader_has_peers_beside_a_reader_of_an_earlier_version(writer, attach):
+    old_version = writer.version
+    writer.execute("INSERT INTO items VALUES (1)")
+    old_reader = attach("reader", at_version=old_version, mount_options=PEER_OPTION)
+    wait_until(lambda: get_status(old_reader)["daemon"]["peers"])
+    status = get_status(attach("reader", mount_options=PEER_OPTION))["daemon"]
+    assert status["pid"] == get_status(old_reader)["daemon"]["pid"]
+    report_symptom_if(status["peers"] is None, "the reader of the newest version has no peers")
+
+
+def test_timeout_ends_the_wait_for_a_block_that_another_query_reads(store, attach, pool):
+    query = f"SELECT value FROM db.keys WHERE id = hash({KEY_COUNT // 2}::BIGINT)"
+    attach("writer", writer=True).execute(CREATE_KEYS).close()
+    reader = attach("reader", mount_options=["--cache-size=0", "--memory-limit=16MiB"])
+    cursor = reader.cursor().execute("SET SESSION max_execution_time = 200")
+    with store.add_rule("pause", client="reader", method="GET", key_contains="logs/") as rule:
+        first_lookup = pool.submit(fetch_row, reader, query)
+        rule.wait_until_triggered()
+        # No event shows that `first_lookup` has locked the block. Until then, a timeout works.
+        for _ in range(100):
+            second_lookup = pool.submit(fetch_row, cursor, query)
+            check_completion(second_lookup, timeout=5)
+            with pytest.raises(duckdb.Error, match=r"execution.time"):
+                second_lookup.result()
+    first_lookup.result()
+
+
+def test_blocked_close_of_a_writer_does_not_delay_that_of_another(store, attach, pool, tmp_path):
+    """DuckDB closes `other` before `db`."""
+    url = store.get_url("healthy")
+    writer = attach("writer", url=url, writer=True).execute(f"""
+        ATTACH 'pailfs:{store.get_url("blocked")}?cache_directory={tmp_path}/other&writer' AS other;
+        CREATE TABLE db.items (id INT); CREATE TABLE other.items (id INT)
+    """)
+    assert pailfs.status(url)["leases"]
+    with store.add_rule("pause", method="PUT", key_contains="blocked/manifest") as rule:
+        close = pool.submit(writer.close)
+        rule.wait_until_triggered()
+        wait([close], timeout=3)
+        has_lease = bool(pailfs.status(url)["leases"])
+    close.result()
+    wait_until(lambda: not pailfs.status(url)["leases"])
+    report_symptom_if(has_lease, "the healthy writer has waited for the blocked close")
+
+
+def test_fenced_default_database_does_not_fail_a_method_call_on_another_volume(
+    attach, url, tmp_path
+):
+    writer = attach("writer", writer=True).execute(f"""
+        ATTACH 'pailfs:{url}-other?cache_directory={tmp_path}/other' AS other (writer true);
+        CREATE TABLE items (id INT); CREATE TABLE other.users AS SELECT 'a' AS name
+    """)
+    fence_writer(attach, writer)
+    assert fetch_row(writer, "SELECT upper(name) FROM other.users") == ("A",)
+    with report_matching_error("writer fenced"):
+        assert fetch_row(writer, "SELECT name.upper() FROM other.users") == ("A",)
+
+
+def load_hashes(connection, seed, row_count):
+    query = f"SELECT hash(range, '{seed}') FROM range({row_count})"
+    connection.execute(f"CREATE TABLE db.items AS {query}")
+
+
+def test_two_blocked_loads_leave_upload_memory_to_a_third_volume(store, attach, pool):
+    """The budget for uploads is 24 MiB, and a second volume can exceed it by 6 MiB."""
+    options = {"writer": True, "mount_options": ["--memory-limit=64MiB", "--cache-size=0"]}
+
+    def block_load(name, row_count, min_unsynced_mib):
+        writer = attach("writer", url=store.get_url(name), **options)
+        store.add_rule("pause", method="PUT", key_contains=f"{name}/logs/")
+        pool.submit(load_hashes, writer.cursor(), name, row_count)
+        wait_until(lambda: get_status(writer)["daemon"]["unsynced_bytes"] >= min_unsynced_mib << 20)
+
+    healthy_writer = attach("writer", url=store.get_url("healthy"), **options)
+    block_load("first", row_count=5_000_000, min_unsynced_mib=23)
+    block_load("second", row_count=2_000_000, min_unsynced_mib=5)
+    load_hashes(healthy_writer, "healthy", row_count=2_000_000)
+    object_count = len(store.list_objects("healthy/logs/"))
+    report_symptom_if(object_count > 24, f"a load of 16 MB has made {object_count} uploads")

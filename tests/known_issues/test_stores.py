@@ -1,0 +1,126 @@
+"""Open bugs that depend on the kind of store, or on the source of its credentials."""
+
+import json
+import re
+import signal
+from dataclasses import replace
+
+import pytest
+
+from e2e.commands import generate_database_bytes, run_expecting_error, run_successfully
+from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
+from e2e.test_secrets import S3_NAMES, connection, secret_directory, store_secret  # noqa: F401
+from known_issues.symptoms import KNOWN_ISSUE, report_matching_error, report_symptom_if
+from testkit.aws_mocks import MockServer, TokenService, build_s3_error, forward_request
+from testkit.mount import run_pailfs
+from testkit.other_stores import BUCKET, run_azurite
+from testkit.store import Store
+
+# ruff: noqa: F811
+pytestmark = KNOWN_ISSUE
+
+FATAL_FSYNC_SOURCE = """#include <signal.h>
+    int fsync(int descriptor) {
+        struct stat status;
+        if (fstat(descriptor, &status) == 0 && status.st_size > 500000) raise(SIGKILL);
+        return syscall(SYS_fsync, descriptor); }"""
+CHECKSUM_HEADERS = {"content-md5", "x-ms-content-crc64"}
+
+
+@pytest.fixture
+def source_path(tmp_path):
+    """A file of 1 MiB that does not compress."""
+    path = tmp_path / "x.duckdb"
+    path.write_bytes(generate_database_bytes(4))
+    return path
+
+
+def test_delete_removes_the_upload_of_a_killed_process_from_a_directory(
+    source_path, preload_fault, monkeypatch, tmp_path
+):
+    volume = tmp_path / "volume"
+    monkeypatch.setitem(FAULT_LIBRARIES, "fatal_fsync", FATAL_FSYNC_SOURCE)
+    preload_fault("fatal_fsync")
+    assert run_pailfs("import", source_path, volume.as_uri()).returncode == -signal.SIGKILL
+    monkeypatch.delenv("LD_PRELOAD")
+    run_successfully("delete", volume.as_uri(), "--yes")
+    sample = source_path.read_bytes()[100_000:100_032]
+    paths = [path for path in volume.rglob("*") if path.is_file() and sample in path.read_bytes()]
+    report_symptom_if(any(".pailfs-staging" in path.parts for path in paths), f"data is in {paths}")
+    assert not paths
+
+
+@pytest.mark.requires("azurite-blob")
+def test_upload_to_azure_survives_a_flipped_bit(source_path, monkeypatch, tmp_path):
+    """An upload with a checksum passes unchanged, as it would after a refusal and a retry."""
+    url = f"az://{BUCKET}/volume"
+
+    def forward_with_flipped_bit(request):
+        if len(request.body) > 500_000 and not CHECKSUM_HEADERS & request.headers.keys():
+            body = bytearray(request.body)
+            body[100_000] ^= 1
+            request = replace(request, body=bytes(body))
+        return forward_request(request, endpoint)
+
+    with run_azurite(tmp_path) as environment, MockServer(forward_with_flipped_bit) as proxy:
+        [(name, value)] = environment.items()
+        [endpoint] = re.findall(r"http://[^/]+", value)
+        monkeypatch.setenv(name, value.replace(endpoint, proxy.endpoint))
+        run_successfully("import", source_path, url)
+        result = run_pailfs("verify", url)
+    report_symptom_if(result.returncode == 1 and "logs/" in result.stdout, result.stdout)
+    assert result.returncode == 0, result.stderr
+
+
+def test_signature_of_a_connection_string_overrides_an_azure_identity(monkeypatch):
+    token = json.dumps({"access_token": "token", "token_type": "Bearer", "expires_in": 3600})
+    with (
+        MockServer(lambda _: (200, {}, token)) as token_service,
+        MockServer(lambda _: build_s3_error(404, "BlobNotFound")) as server,
+    ):
+        fields = f"BlobEndpoint={server.endpoint}/account;SharedAccessSignature=sig=signature"
+        monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", fields)
+        monkeypatch.setenv("AZURE_AUTHORITY_HOST", token_service.endpoint)
+        for name in ("AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"):
+            monkeypatch.setenv(name, "dummy")
+        assert "does not exist" in run_expecting_error("status", "az://container/db")
+    request = server.requests[0]
+    has_token = request.headers.get("authorization") == "Bearer token"
+    report_symptom_if(has_token, "the request has the identity's token")
+    assert "sig=signature" in request.path
+
+
+def test_expired_keys_of_a_credential_chain_secret_are_renewed(
+    store, url, connection, store_secret, monkeypatch, tmp_path
+):
+    """The secret gets the provider, a session token, and a parameter without effect as endpoint."""
+    monkeypatch.setitem(S3_NAMES, "config", "credential_chain")
+    monkeypatch.setitem(S3_NAMES, "bearer_token", "session_token")
+    monkeypatch.setitem(S3_NAMES, "http_proxy", "url_style")
+    store_secret(url, "BEARER_TOKEN 'expired',")
+    tokens = TokenService(store.get_endpoint(), lifetime_seconds=3600)
+    (tmp_path / "keys").write_text(json.dumps({"Version": 1, **tokens.issue_credentials()}))
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = cat {tmp_path}/keys\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    with MockServer(tokens.handle_store_request) as proxy, report_matching_error("ExpiredToken"):
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db; DETACH db")
+
+
+@pytest.mark.requires("minio")
+def test_commits_accumulate_no_versions_of_one_key_on_minio(cleanup, open_writer, monkeypatch):
+    """MinIO rewrites all versions of a key at each PUT, so their number sets a commit's cost."""
+    commit_count = 20
+    minio = cleanup.enter_context(Store(kind="minio", latency_ms=(0, 0)))
+    minio.s3.put_bucket_versioning(
+        Bucket=minio.bucket, VersioningConfiguration={"Status": "Enabled"}
+    )
+    monkeypatch.setenv("AWS_ENDPOINT_URL", minio.get_endpoint())
+    writer = open_writer(minio.get_url())
+    for index in range(commit_count):
+        writer.execute(f"CREATE TABLE items_{index} (id INT)")
+    listing = minio.s3.list_object_versions(Bucket=minio.bucket, Prefix="volume/manifest")
+    version_count = len(listing["Versions"])
+    report_symptom_if(version_count >= commit_count, f"the manifest has {version_count} versions")
