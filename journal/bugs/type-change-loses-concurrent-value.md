@@ -13,4 +13,7 @@ conversion. That is decided from the transaction's changes, so it covers prepare
 **Cost:** the rule does not know which columns were read. An unrelated `UPDATE` of another column before an `ALTER TYPE` now also conflicts
 with a concurrent commit. An in-place `UPDATE` of the converted column does not, unless that is nested, or keeps its type.
 
+**Open:** the value is still lost if the copying `UPDATE` matches no row of its snapshot, or if the client writes the values back after the
+conversion. Neither leaves a change before the conversion. `test_conversion_keeps_the_unit_of_a_concurrent_row` is the expected failure.
+
 **Test:** `test_migration_conflicts_with_a_commit_that_its_copy_lacks` and the next in `tests/extension/test_transaction_conflicts.py`.

@@ -203,3 +203,38 @@ def test_names_of_the_default_volume_keep_their_precedence(writer):
 def test_hint_of_a_missing_table_names_one_of_the_searched_volume(writer):
     with pytest.raises(duckdb.CatalogException, match='Did you mean "items"'):
         writer.execute("FROM item")
+
+
+def test_outdated_reader_in_the_search_path_is_not_skipped(store, attach, attach_other, writer):
+    query = "SELECT get_source() FROM other.orders"
+    writer.execute(
+        "INSERT INTO other.orders VALUES (1); CREATE MACRO other.get_source() AS 'other'"
+    )
+    reader = attach_other(attach("reader", max_staleness="0s"), "other_reader")
+    assert fetch_row(reader, f"SET search_path = 'db,other'; {query}") == ("other",)
+    probe = reader.cursor().execute("SET search_path = 'db,other'; SET max_execution_time = 500")
+    with store.add_rule("pause", client="reader"):
+        writer.execute("CREATE MACRO db.get_source() AS 'db'")
+        with pytest.raises(duckdb.Error):
+            probe.execute(query).fetchall()
+    assert fetch_row(reader, query) == ("db",)
+
+
+@pytest.mark.parametrize("macro_count", [0, 100])
+def test_new_macro_takes_precedence_within_a_transaction(writer, macro_count):
+    macros = "".join(f"CREATE MACRO macro_{index}() AS 1;" for index in range(macro_count))
+    cursor = writer.execute(f"BEGIN; {macros} COMMIT").cursor().execute("USE db; BEGIN")
+    assert fetch_row(cursor, "SELECT lower('A')") == ("a",)
+    writer.execute("CREATE MACRO lower(text) AS 'macro'")
+    # The first query can have started the snapshot.
+    result = fetch_row(cursor, "SELECT lower('A')")
+    assert result == fetch_row(cursor, "SELECT lower('A') FROM items LIMIT 1")
+    assert fetch_row(cursor, "COMMIT; SELECT lower('A')") == ("macro",)
+
+
+@pytest.mark.parametrize(("alias", "table"), [("db", "db.items"), ("other", "other.orders")])
+def test_version_of_a_writer_starts_the_snapshot(writer, alias, table):
+    cursor = writer.cursor().execute("BEGIN")
+    fetch_row(cursor, f"SELECT pailfs_version('{alias}')")
+    writer.execute(f"INSERT INTO {table} VALUES (-1)")
+    assert fetch_row(cursor, f"SELECT count(*) FROM {table} WHERE id = -1") == (0,)

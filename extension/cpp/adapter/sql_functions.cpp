@@ -10,6 +10,7 @@
 #include "common/cancellation.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
 #include "duckdb/main/database_manager.hpp"
+#include "duckdb/transaction/transaction.hpp"
 #include "reuse/reuse_cache.hpp"
 
 namespace pailfs {
@@ -62,6 +63,10 @@ Value CreateVersionValue(uint64_t version) {
 
 Value GetVersion(const Call &call) {
 	if (auto writer = call.FindWriter()) {
+		// Starts the snapshot, so that later statements of the transaction see no commit after the result.
+		if (!call.context.transaction.IsAutoCommit()) {
+			Transaction::Get(call.context, *call.database);
+		}
 		writer->confirm_epoch();
 		return CreateVersionValue(writer->get_version());
 	}

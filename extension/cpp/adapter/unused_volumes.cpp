@@ -17,11 +17,23 @@
 #include "replay/replay_manager.hpp"
 #include "writer/volume_private_members.hpp"
 
+#include <optional>
 #include <sys/syscall.h>
 #include <unistd.h>
+#include <utility>
 
 namespace pailfs {
 namespace {
+
+// A volume with more schemas and entries of one type is searched in order, which costs less than their comparison.
+constexpr idx_t MAX_COMPARED_ENTRY_COUNT = 32;
+
+// The rules of one statement, by the volume's oid and the entry type.
+struct LookupRules : ClientContextState {
+	mutex lock;
+	pair<transaction_t, transaction_t> transaction_and_query_ids;
+	map<pair<idx_t, CatalogType>, CatalogLookupBehavior> rules;
+};
 
 // glibc records the owner of each mutex.
 bool IsLockedByThisThread(mutex &lock) {
@@ -45,11 +57,24 @@ bool IsVolume(AttachedDatabase &database) {
 	return IsReader(database) || HasPailfsStorage(database);
 }
 
+bool SearchesSeveralDatabases(ClientContext &context) {
+	auto entries = ClientData::Get(context).catalog_search_path->Get();
+	return std::any_of(entries.begin(), entries.end(), [&](auto &entry) {
+		auto &name = entry.GetCatalog();
+		return !name.empty() && name != SYSTEM_CATALOG && name != TEMP_CATALOG &&
+		       name != DatabaseManager::TryGetDefaultDatabase(context);
+	});
+}
+
 // Returns the database with the entries of `database`, which for a reader is its newest replica. Returns null if only a
 // transaction can find them.
 shared_ptr<AttachedDatabase> FindEntrySource(ClientContext &context, AttachedDatabase &database) {
 	if (!IsReader(database)) {
 		return database.GetCatalog().IsDuckCatalog() ? database.shared_from_this() : nullptr;
+	}
+	// The replica can be outdated, and another database would then answer for a name that it lacks.
+	if (SearchesSeveralDatabases(context)) {
+		return nullptr;
 	}
 	auto &state = ConnectionState::Get(context);
 	lock_guard<mutex> guard(state.lock);
@@ -58,37 +83,51 @@ shared_ptr<AttachedDatabase> FindEntrySource(ClientContext &context, AttachedDat
 	return has_hold ? nullptr : database.GetCatalog().Cast<ProxyCatalog>().pool->FindAnyReplica();
 }
 
-// Calls `visit` with each version of each entry, whichever transaction sees it.
-void VisitVersions(CatalogSet &set, const std::function<void(CatalogEntry &)> &visit) {
+// Calls `visit` with each version of each entry, whichever transaction sees it, while `visit` returns true. Returns
+// whether it has visited all.
+bool VisitVersions(CatalogSet &set, const std::function<bool(CatalogEntry &)> &visit) {
 	lock_guard<mutex> guard(set.GetCatalogLock());
 	for (auto &chain : GetCatalogEntryMap(set).Entries()) {
 		for (auto entry = chain.second.get(); entry; entry = entry->HasChild() ? &entry->Child() : nullptr) {
-			if (!entry->deleted) {
-				visit(*entry);
+			if (!entry->deleted && !visit(*entry)) {
+				return false;
 			}
 		}
 	}
+	return true;
 }
 
-void AddEntryNames(CatalogSet &schemas, CatalogType type, identifier_set_t &names) {
-	VisitVersions(schemas, [&](CatalogEntry &schema) {
-		if (schema.type != CatalogType::SCHEMA_ENTRY) {
-			return;
+// Returns false as soon as `entry_count` exceeds MAX_COMPARED_ENTRY_COUNT.
+bool AddEntryNames(CatalogSet &schemas, CatalogType type, identifier_set_t &names, idx_t &entry_count) {
+	auto add_name = [&](CatalogEntry &entry) {
+		if (entry.internal) {
+			return true;
 		}
-		VisitVersions(schema.Cast<DuckSchemaEntry>().GetCatalogSet(type), [&](CatalogEntry &entry) {
-			if (!entry.internal) {
-				names.insert(entry.name);
-			}
-		});
-		AddEntryNames(schema.Cast<DuckSchemaEntry>().GetCatalogSet(CatalogType::SCHEMA_ENTRY), type, names);
+		names.insert(entry.name);
+		return ++entry_count <= MAX_COMPARED_ENTRY_COUNT;
+	};
+	return VisitVersions(schemas, [&](CatalogEntry &entry) {
+		if (entry.type != CatalogType::SCHEMA_ENTRY) {
+			return true;
+		}
+		auto &schema = entry.Cast<DuckSchemaEntry>();
+		entry_count++;
+		return entry_count <= MAX_COMPARED_ENTRY_COUNT && VisitVersions(schema.GetCatalogSet(type), add_name) &&
+		       AddEntryNames(schema.GetCatalogSet(CatalogType::SCHEMA_ENTRY), type, names, entry_count);
 	});
 }
 
-// Returns the names that users have given to entries that a lookup of `type` can find.
-identifier_set_t ListEntryNames(AttachedDatabase &source, CatalogType type) {
+// Returns the names that users have given to entries that a lookup of `type` can find. Returns none if `database` has
+// too many, or if only a transaction can find them.
+std::optional<identifier_set_t> ListEntryNames(ClientContext &context, AttachedDatabase &database, CatalogType type) {
+	auto source = FindEntrySource(context, database);
 	identifier_set_t names;
-	AddEntryNames(source.GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet(), type, names);
-	return names;
+	idx_t entry_count = 0;
+	if (source &&
+	    AddEntryNames(source->GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet(), type, names, entry_count)) {
+		return names;
+	}
+	return std::nullopt;
 }
 
 bool HasSystemEntry(ClientContext &context, const Identifier &schema_name, CatalogType type,
@@ -117,13 +156,41 @@ bool MayShadowEntry(ClientContext &context, AttachedDatabase &volume, CatalogTyp
 		if (!database) {
 			continue;
 		}
-		auto source = FindEntrySource(context, *database);
-		auto other_names = source ? ListEntryNames(*source, type) : names;
+		auto other_names = ListEntryNames(context, *database, type).value_or(names);
 		if (std::any_of(names.begin(), names.end(), [&](auto &own_name) { return other_names.count(own_name) > 0; })) {
 			return true;
 		}
 	}
 	return false;
+}
+
+CatalogLookupBehavior ComputeLookupRule(ClientContext &context, AttachedDatabase &volume, CatalogType type) {
+	auto names = ListEntryNames(context, volume, type);
+	return names && (names->empty() || !MayShadowEntry(context, volume, type, *names))
+	           ? CatalogLookupBehavior::LOWER_PRIORITY
+			   : CatalogLookupBehavior::STANDARD;
+}
+
+CatalogLookupBehavior GetCachedLookupRule(ClientContext &context, AttachedDatabase &volume, CatalogType type) {
+	auto query_id = context.transaction.GetActiveQuery();
+	// The statements that one transaction only prepares have no distinct ids.
+	if (query_id == MAXIMUM_QUERY_ID && !context.transaction.IsAutoCommit()) {
+		return ComputeLookupRule(context, volume, type);
+	}
+	auto ids = std::make_pair(context.ActiveTransaction().global_transaction_id, query_id);
+	auto key = std::make_pair(volume.oid, type);
+	auto state = context.registered_state->GetOrCreate<LookupRules>("pailfs_lookup_rules");
+	unique_lock<mutex> guard(state->lock);
+	if (std::exchange(state->transaction_and_query_ids, ids) != ids) {
+		state->rules.clear();
+	}
+	if (auto cached = state->rules.find(key); cached != state->rules.end()) {
+		return cached->second;
+	}
+	guard.unlock();
+	auto rule = ComputeLookupRule(context, volume, type);
+	guard.lock();
+	return state->rules[key] = rule;
 }
 
 bool HasSelectedOtherDatabase(ClientContext &context, AttachedDatabase &reader) {
@@ -187,13 +254,7 @@ CatalogLookupBehavior ChooseLookupRule(AttachedDatabase &volume, CatalogType typ
 	auto &context = *statement_context;
 	auto is_used = context.ActiveTransaction().TryGetTransaction(volume) ||
 	               (IsReader(volume) && !HasSelectedOtherDatabase(context, volume));
-	auto source = is_used ? nullptr : FindEntrySource(context, volume);
-	if (!source) {
-		return CatalogLookupBehavior::STANDARD;
-	}
-	auto names = ListEntryNames(*source, type);
-	return names.empty() || !MayShadowEntry(context, volume, type, names) ? CatalogLookupBehavior::LOWER_PRIORITY
-	                                                                      : CatalogLookupBehavior::STANDARD;
+	return is_used ? CatalogLookupBehavior::STANDARD : GetCachedLookupRule(context, volume, type);
 }
 
 bool MayHaveSchema(ClientContext &context, AttachedDatabase &volume, const Identifier &name) {

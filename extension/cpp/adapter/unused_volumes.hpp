@@ -5,7 +5,8 @@
 // qualifies a name. It searches all databases for the hint in the error of a missing name.
 //
 // Invariant: a volume is only skipped if it cannot have the name. A reader decides that by its newest replica, without
-// a poll, so it does so for functions only while the connection or the statement has selected another database.
+// a poll, so it does so for functions only while the connection or the statement has selected another database,
+// and never if the search path has several databases.
 #pragma once
 
 #include "common.hpp"
