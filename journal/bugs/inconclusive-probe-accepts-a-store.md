@@ -6,8 +6,8 @@
 
 **Cause:** the probe failed only if two writes won. It did not ask whether any two had overlapped, and the nested race omitted `If-Match`.
 
-**Fix:** each condition needs a race in which one write won and an overlapping one got 412 or 409. The probe repeats its races until then, with a growing interval against jitter. Each second round omits the
-simultaneous races, whose retries would use up a low request rate. If four rounds show that the store throttles one of any two overlapping writes, the writer refuses before its fence. Other faults end the open after a minute, with a
+**Fix:** each condition needs a race in which one write won and an overlapping one got 412 or 409. The probe repeats its races until then, with a growing interval against jitter. After throttling, it runs
+[one race at a time](probe-throttles-its-own-races.md). If four rounds show that the store throttles one of any two overlapping writes, the writer refuses before its fence. Other faults end the open after a minute, with a
 transient error. R2, Google's own endpoints, and a store with `PAILFS_ASSUME_ATOMIC_CONDITIONS=true` need no conclusive race, but are still refused if two writes win.
 
 **Cost:** a correct store that limits each key's writes and counts them after their body now needs that variable, as does one behind a buffering gateway. The nested race for `If-Match` adds a second to a probe that is throttled.

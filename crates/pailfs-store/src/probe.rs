@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -57,8 +57,6 @@ struct ProbeRound<'a> {
     throttling: CancellationToken,
     /// The time between the two racers of a spaced race.
     interval: Duration,
-    /// Whether the simultaneous races are omitted, whose retries use up a low request rate.
-    is_spaced_only: bool,
 }
 
 /// What the replies to the racers of one simultaneous race have been.
@@ -157,7 +155,10 @@ impl Store {
     /// Races conditional writes, and fails unless exactly one of them wins. Repeats the races while
     /// throttling or failures leave them inconclusive.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
-        let result = self.repeat_rounds().await;
+        let (probe, mut keys) = (self.with_probe_writes(), Vec::new());
+        let result = probe.with_opening_policy().repeat_rounds(&mut keys).await;
+        // A delete between two rounds would use up a low request rate.
+        probe.start_probe_delete(keys);
         if result.is_err() {
             self.backend.set_omits_etag_quotes(false);
             drop(self.wait_for_probe_deletes().await);
@@ -165,16 +166,23 @@ impl Store {
         result
     }
 
-    async fn repeat_rounds(&self) -> Result<()> {
+    /// Appends the keys of all races to `keys`.
+    async fn repeat_rounds(&self, keys: &mut Vec<String>) -> Result<()> {
         let (evidence, started_at) = (ProbeEvidence::default(), Instant::now());
-        let (mut round_count, mut is_spaced_only) = (0, false);
+        let (mut round_count, mut is_sequential) = (0, false);
         loop {
             let interval = KEY_WRITE_INTERVAL
                 + INTERVAL_INCREMENT * MAX_INTERVAL_INCREMENT_COUNT.min(round_count);
             let throttling = CancellationToken::new();
-            let round = ProbeRound { evidence: &evidence, throttling, interval, is_spaced_only };
-            self.run_round(&round).await?;
-            is_spaced_only = round.throttling.is_cancelled() && !is_spaced_only;
+            let round = ProbeRound { evidence: &evidence, throttling, interval };
+            is_sequential = if is_sequential {
+                let conclusive_count = evidence.count_conclusive_races();
+                self.run_sequential_round(keys, &round).boxed().await?;
+                evidence.count_conclusive_races() > conclusive_count
+            } else {
+                self.run_round(keys, &round).await?;
+                round.throttling.is_cancelled()
+            };
             if evidence.is_conclusive() || self.backend.guarantees_atomic_conditions() {
                 return Ok(());
             }
@@ -190,29 +198,54 @@ impl Store {
         }
     }
 
+    /// Runs the spaced races that are still needed, one at a time and with one write in each interval.
+    /// Under a low limit for the whole store, concurrent races throttle each other.
+    async fn run_sequential_round(
+        &self,
+        keys: &mut Vec<String>,
+        round: &ProbeRound<'_>,
+    ) -> Result<()> {
+        let mut start_time = Instant::now() + round.interval;
+        for kind in [RaceKind::Spaced, RaceKind::Nested] {
+            // The ETag only selects the evidence.
+            for condition in [Condition::IfAbsent, Condition::IfMatch(ETag(String::new()))] {
+                let has_race = |kind| round.evidence.has_conclusive_race(&condition, kind);
+                if has_race(RaceKind::Simultaneous) || has_race(kind) {
+                    continue;
+                }
+                sleep_until(start_time).await;
+                let key = self.generate_probe_key();
+                keys.push(key.clone());
+                match condition {
+                    Condition::IfAbsent => {
+                        self.race_spaced_writes(&key, &condition, kind, round).await?
+                    }
+                    _ => self.race_spaced_replacements(&key, kind, round).await?,
+                }
+                // A nested race ends an interval after its last request has started.
+                let delay = if kind == RaceKind::Nested { Duration::ZERO } else { round.interval };
+                start_time = Instant::now() + delay;
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if a race has shown a fault.
-    async fn run_round(&self, round: &ProbeRound<'_>) -> Result<()> {
+    async fn run_round(&self, keys: &mut Vec<String>, round: &ProbeRound<'_>) -> Result<()> {
         // Each race has its own key, since some stores accept only one write a second to a key.
-        let mut keys = Vec::new();
-        let probe = self.with_probe_writes();
-        let store = probe.with_opening_policy();
         let throttling = &round.throttling;
         let has_ended = CancellationToken::new();
         let run_races = async {
             let _guard = has_ended.clone().drop_guard();
-            if round.is_spaced_only {
-                throttling.cancel();
-                return Ok(());
-            }
             tokio::select! {
                 biased;
                 () = self.executor.key_pacer.wait_until_enabled() => throttling.cancel(),
-                result = store.run_races(&mut keys, RACE_COUNT, RACER_COUNT, round) => {
+                result = self.run_races(keys, RACE_COUNT, RACER_COUNT, round) => {
                     return result;
                 }
             }
             // Paced racers do not overlap. They test the conditions, and the spaced races their atomicity.
-            store.run_races(&mut keys, 1, PACED_RACER_COUNT, round).await
+            self.run_races(keys, 1, PACED_RACER_COUNT, round).await
         };
         let mut spaced_keys = Vec::new();
         let run_spaced_races = async {
@@ -225,8 +258,8 @@ impl Store {
             let kinds = [RaceKind::Spaced, RaceKind::Nested];
             let races = (spaced_keys.chunks(2).zip(kinds)).map(|(keys, kind)| {
                 join(
-                    store.race_spaced_writes(&keys[0], &Condition::IfAbsent, kind, round),
-                    store.race_spaced_replacements(&keys[1], kind, round),
+                    self.race_spaced_writes(&keys[0], &Condition::IfAbsent, kind, round),
+                    self.race_spaced_replacements(&keys[1], kind, round),
                 )
             });
             join_all(races).await.into_iter().try_for_each(|results| results.0.and(results.1))
@@ -235,7 +268,6 @@ impl Store {
         let races = join(run_races, run_spaced_races).boxed();
         let (result, spaced_result): (Result<()>, _) = races.await;
         keys.append(&mut spaced_keys);
-        probe.start_probe_delete(keys);
         result.and(spaced_result)
     }
 

@@ -78,6 +78,10 @@ impl ProbeEvidence {
         self.conditions.lock()[get_index(condition)].conclusive_races.contains(&kind)
     }
 
+    pub fn count_conclusive_races(&self) -> usize {
+        self.conditions.lock().iter().map(|evidence| evidence.conclusive_races.len()).sum()
+    }
+
     pub fn is_conclusive(&self) -> bool {
         self.conditions.lock().iter().all(|evidence| {
             let has_race = |kind| evidence.conclusive_races.contains(&kind);

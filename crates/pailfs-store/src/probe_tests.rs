@@ -92,6 +92,8 @@ enum PutStep {
 /// Admits one write a second to a key, if it has a `count_step`. Its conditions are atomic only if `check_step` is `Write`.
 struct LimitedBackend {
     count_step: Option<PutStep>,
+    /// Whether all keys share that limit.
+    is_limit_shared: bool,
     check_step: PutStep,
     /// Whether `If-None-Match` is atomic regardless of `check_step`.
     is_creation_atomic: bool,
@@ -108,6 +110,7 @@ impl LimitedBackend {
     fn new(count_step: Option<PutStep>, check_step: PutStep) -> Self {
         Self {
             count_step,
+            is_limit_shared: false,
             check_step,
             is_creation_atomic: false,
             is_guaranteed: false,
@@ -138,8 +141,12 @@ impl LimitedBackend {
     fn run_step(&self, step: PutStep, key: &str, condition: &Condition) -> Result<()> {
         if Some(step) == self.count_step {
             let (mut ready_times, now) = (self.ready_times.lock(), Instant::now());
+            let (key, error) = match self.is_limit_shared {
+                true => ("", StoreError::Throttled("HTTP 503".into())),
+                false => (key, StoreError::from_key_refusal("HTTP 429")),
+            };
             if ready_times.get(key).is_some_and(|time| *time > now) {
-                return Err(StoreError::from_key_refusal("HTTP 429"));
+                return Err(error);
             }
             ready_times.insert(key.into(), now + Duration::from_secs(1));
         }
@@ -211,6 +218,28 @@ async fn a_store_whose_limit_hides_each_race_needs_a_guarantee() {
         assert!(result.starts_with("Err(Unsupported") && result.contains("cannot be tested"));
         let guaranteed = LimitedBackend { is_guaranteed: true, ..create_backend() };
         assert_eq!(guaranteed.run_probe().await, "Ok(())");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_is_conclusive_at_one_write_a_second_for_the_whole_store() {
+    use PutStep::{Body, Headers, Write};
+    for (count_step, check_step, expected) in [
+        (Headers, Write, "Ok(())"),
+        (Headers, Headers, "atomically"),
+        (Headers, Body, "atomically"),
+        (Body, Headers, "atomically"),
+        (Body, Body, "Err("),
+    ] {
+        for is_creation_atomic in [false, true] {
+            let backend = LimitedBackend::new(Some(count_step), check_step);
+            let backend = LimitedBackend { is_limit_shared: true, is_creation_atomic, ..backend };
+            let started_at = Instant::now();
+            let result = backend.run_probe().await;
+            assert!(result.contains(expected), "{count_step:?}, {check_step:?}: {result}");
+            let duration = started_at.elapsed();
+            assert!(check_step != Write || duration < Duration::from_secs(40), "{duration:?}");
+        }
     }
 }
 
