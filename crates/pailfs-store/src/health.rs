@@ -54,7 +54,8 @@ struct State {
     is_outage_logged: bool,
     is_throttling: bool,
     is_read_rejected: bool,
-    /// The refusal of a poll, until the store answers a read.
+    /// The refusal of a poll, until the store answers a read. Only a denial of access outlasts a read
+    /// that fails: a proxy can refuse a request while it shuts down.
     poll_refusal: Option<StoreError>,
     last_error: Option<StoreError>,
     /// The moving averages of reads and of writes.
@@ -98,7 +99,9 @@ impl Health {
             }
         } else {
             state.is_read_rejected = matches!(error, Some(StoreError::Rejected(_)));
-            if state.last_error.is_none() {
+            let is_revoked = state.poll_refusal.as_ref().is_some_and(StoreError::is_access_denied);
+            let is_unreachable = matches!(error, Some(StoreError::Unreachable(_)));
+            if state.last_error.is_none() || is_unreachable && !is_revoked {
                 state.poll_refusal = None;
             }
         }
@@ -145,7 +148,10 @@ impl Health {
     }
 
     pub fn record_poll_refusal(&self, error: &StoreError) {
-        self.0.lock().poll_refusal = Some(error.clone());
+        let refusal = &mut self.0.lock().poll_refusal;
+        if error.is_access_denied() || !refusal.as_ref().is_some_and(StoreError::is_access_denied) {
+            *refusal = Some(error.clone());
+        }
     }
 
     pub fn find_poll_refusal(&self) -> Option<StoreError> {
@@ -223,5 +229,30 @@ impl Health {
         let state = self.0.lock();
         state.consecutive_failures < FAILURES_UNTIL_UNREACHABLE
             || now > state.failed_at + FAILURE_LIFETIME
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::remote::classify_status;
+
+    #[test]
+    fn only_a_denial_of_access_outlasts_a_failed_read() {
+        let (url, interval) = ("s3://b/v".parse().unwrap(), Duration::ZERO..Duration::ZERO);
+        for (statuses, expected) in [(&[400][..], false), (&[403], true), (&[403, 400], true)] {
+            let health = Health::default();
+            for status in statuses {
+                let error = classify_status(&url, "manifest", *status, "");
+                health.record_outcome(false, Some(&error), interval.clone());
+                health.record_poll_refusal(&error);
+            }
+            assert!(health.find_poll_refusal().is_some());
+            let error = StoreError::Unreachable("reset".into());
+            health.record_outcome(false, Some(&error), interval.clone());
+            assert_eq!(health.find_poll_refusal().is_some(), expected, "{statuses:?}");
+            health.record_outcome(false, None, interval.clone());
+            assert!(health.find_poll_refusal().is_none());
+        }
     }
 }

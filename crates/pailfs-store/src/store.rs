@@ -206,7 +206,7 @@ impl Store {
     }
 
     /// Returns the refusal of a [`Self::get_if_changed`], as for revoked credentials, unless the store
-    /// has since answered a read. A later failure does not restore the access.
+    /// has since answered a read. A later failure ends any refusal but a denial of access.
     pub fn find_poll_refusal(&self) -> Option<StoreError> {
         self.executor.health.find_poll_refusal()
     }
