@@ -57,6 +57,8 @@ pub enum FailureKind {
     Conflict,
     /// A proxy sends this reply both to limit the rate and for a store that is down.
     AmbiguousProxyReply,
+    /// The store is starting, or lacks a quorum of its drives.
+    NotReady,
     /// The refusal is due to the request or its object, so every repeat would get it too.
     PermanentRefusal,
     /// The credentials are wrong or lack a permission. Without the permission to list, S3 also
@@ -151,7 +153,7 @@ impl StoreError {
     /// Whether the request was sent, and the store or the path to it has failed for no stated reason.
     /// Only such an error is evidence of an outage.
     pub fn is_outage_evidence(&self) -> bool {
-        matches!(self, Self::Unreachable(Failure { kind: None, .. }))
+        matches!(self, Self::Unreachable(Failure { kind: None | Some(FailureKind::NotReady), .. }))
     }
 
     /// Whether a write can have failed for lack of space.

@@ -15,7 +15,9 @@ use crate::key_pacer::{KeyPacer, WrittenKeys};
 use crate::limiter::Limiter;
 use crate::progress::{CallProgress, Direction};
 use crate::window::{LinkState, Queue, WindowPermit};
-use crate::{LatencyHistogram, Platform, Priority, Result, SharedPriority, StoreError};
+use crate::{
+    FailureKind, LatencyHistogram, Platform, Priority, Result, SharedPriority, StoreError,
+};
 
 const MAX_READS: usize = 512;
 const MAX_WRITES: usize = 128;
@@ -178,9 +180,7 @@ impl Executor {
             let call_timeout = match error {
                 StoreError::Rejected(_) if !policy.retry_rejections => return Err(error),
                 _ if error.is_permanent_refusal() && !is_maintenance => return Err(error),
-                StoreError::Throttled(_) if !error.is_ambiguous_throttling() => {
-                    policy.timeout.max(MIN_THROTTLING_TIMEOUT)
-                }
+                _ if self.extends_timeout(&error) => policy.timeout.max(MIN_THROTTLING_TIMEOUT),
                 _ => policy.timeout,
             };
             if elapsed >= call_timeout {
@@ -203,6 +203,15 @@ impl Executor {
                 }
             };
             attempt_index += 1;
+        }
+    }
+
+    /// Whether `error` shows that the settings are right, so that even a fail-fast call waits.
+    fn extends_timeout(&self, error: &StoreError) -> bool {
+        match error.get_failure_kind() {
+            // After the store's first answer, this is an outage.
+            Some(FailureKind::NotReady) => self.health.count_answers() == 0,
+            _ => matches!(error, StoreError::Throttled(_)) && !error.is_ambiguous_throttling(),
         }
     }
 
@@ -436,6 +445,21 @@ mod tests {
         assert!(measure_failure().await < RetryPolicy::FAIL_FAST.timeout * 2);
         let (elapsed, _) = join(measure_failure(), executor.execute(call, || ready(Ok(())))).await;
         assert!(elapsed >= timeout, "the call failed after {elapsed:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_first_request_waits_for_a_store_that_is_starting() {
+        let executor = Executor::new(Arc::new(SystemPlatform::default()));
+        let (priority, url) = (Priority::Control.into(), "s3://b/v".parse().unwrap());
+        let call = Call { policy: RetryPolicy::FAIL_FAST, ..describe_read(&priority) };
+        let code = "XMinioServerNotInitialized";
+        let error = crate::remote::classify_status(&url, "manifest", 503, code);
+        for expected in [true, false] {
+            let ready_at = Instant::now() + Duration::from_secs(30);
+            let send =
+                || ready(if Instant::now() < ready_at { Err(error.clone()) } else { Ok(()) });
+            assert_eq!(executor.execute(call, send).await.is_ok(), expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -174,7 +174,9 @@ pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &st
         (412, _) | (409, "BlobAlreadyExists") => StoreError::PreconditionFailed(key.into()),
         (416, _) => StoreError::InvalidRange(key.into()),
         (503, "") => StoreError::Throttled(describe_reply(Some(FailureKind::AmbiguousProxyReply))),
-        _ if LOST_QUORUM_CODES.contains(&code) => StoreError::Unreachable(describe_reply(None)),
+        _ if LOST_QUORUM_CODES.contains(&code) => {
+            StoreError::Unreachable(describe_reply(Some(FailureKind::NotReady)))
+        }
         // 409 means that a concurrent request on the key interfered, not that a race was lost.
         (409, _) => StoreError::Throttled(describe_reply(kind.or(Some(FailureKind::Conflict)))),
         _ if is_throttling(status, code) => StoreError::Throttled(describe_reply(kind)),
