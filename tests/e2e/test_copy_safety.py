@@ -16,6 +16,7 @@ from e2e.commands import (
     list_log_keys,
     run_expecting_error,
     run_successfully,
+    select_newest_point,
     start_command,
     start_program,
 )
@@ -243,7 +244,7 @@ def test_older_byte_copy_does_not_revert_the_backup(url, tmp_path, steps, has_or
                 run_successfully("snapshot", "create", source.as_uri(), "nightly")
                 options = ["--snapshot=nightly"]
             case "at":
-                options = ["--at=now"]
+                options = [select_newest_point(source.as_uri())]
     assert "pass --replace" in run_expecting_error("copy", source.as_uri(), url, *options)
     assert export_files(url, tmp_path / "refused") == copied_files
     run_successfully("copy", source.as_uri(), url, "--replace", *options)

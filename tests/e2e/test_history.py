@@ -158,6 +158,8 @@ def test_history_survives_steps_of_the_clock_and_expires_in_real_time(
         store.set_clock_offset(offset_days * DAY_SECONDS)
         run_successfully("gc", url)
         assert export_files(url, tmp_path / f"now{offset_days}", "--at=now") == versions[-1][0]
+        point_files = export_files(url, tmp_path / f"point{offset_days}", select_newest_point(url))
+        assert point_files == versions[-1][0]
         versions.append(write_version(start_mount, url))
     for index, (files, at_option) in enumerate(versions):
         assert export_files(url, tmp_path / f"old{index}", at_option) == files

@@ -4,7 +4,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import export_files, run_expecting_error, run_successfully
+from e2e.commands import export_files, run_expecting_error, run_successfully, select_newest_point
 from e2e.support import count_rows, wait_until, write_file
 from golden.upload import upload_golden_volume
 from testkit.mount import run_pailfs
@@ -55,7 +55,7 @@ def test_restore_point_is_readable(start_mount, run_as_reader, store, url, tmp_p
     run_successfully("retention", url, "1h")
     write_file(writer.latest / "a", b"first")
     writer.unmount()
-    arguments = ["export", url, tmp_path / "exported", "--no-lease", "--at=0s"]
+    arguments = ["export", url, tmp_path / "exported", "--no-lease", select_newest_point(url)]
     wait_until(lambda: run_as_reader(*arguments).returncode == 0)
     assert count_denied_requests(store) == 0
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 import duckdb
 import pytest
 
-from e2e.commands import run_successfully
+from e2e.commands import run_successfully, select_newest_point
 from e2e.support import (
     FRESHNESS_BOUND_SECONDS,
     count_rows,
@@ -222,9 +222,12 @@ def test_transaction_that_outlasts_the_idle_timeout_continues(store, attach, sql
 def test_stored_versions_are_reopened_by_version(url, attach, sql_writer):
     sql_writer.close()
     run_successfully("retention", url, "--min-age=1h")
-    # A restore point's time is rounded up to a second.
-    time.sleep(1)
+    point_time = select_newest_point(url).removeprefix("--at=")
     readers = [attach("age", at="0s"), attach("leaseless", at="0s", lease=False)]
+    readers += [
+        attach("point", at=point_time),
+        attach("leaseless_point", at=point_time, lease=False),
+    ]
     for name in ("deleted", "moved"):
         run_successfully("snapshot", "create", url, name)
         readers.append(attach(name, snapshot=name))

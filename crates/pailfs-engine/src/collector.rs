@@ -206,7 +206,7 @@ impl Volume {
         // A writer has checked them at its open, and compares the manifest with its own since.
         let segments = match basis.is_writer {
             true => Vec::new(),
-            false => self.list_next_segments(basis.origin.version).await?,
+            false => self.list_next_segments(basis.origin).await?,
         };
         known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
         leases.extend(self.read_leases_except(&known_keys).await?);
@@ -415,7 +415,7 @@ impl Volume {
 
     /// Expires the restore points and commits that are due, so that the same run can delete their
     /// objects. Returns what is protected afterwards.
-    async fn thin_history(&self, basis: &RoundBasis) -> Result<(Protection, Thinning)> {
+    async fn thin_history(self: &Arc<Self>, basis: &RoundBasis) -> Result<(Protection, Thinning)> {
         let mut protection = self.read_protection(basis).await?;
         if !basis.is_dry_run
             && !protection.history.expiry_delay.is_zero()
@@ -438,11 +438,16 @@ impl Volume {
             self.store.delete(&obsolete_keys).await?;
             // The deletes can have made room for it, and so for a new lease.
             let is_recorded = is_recorded || record_plan().await?;
+            // A reader cannot see an unrecorded start, so that applies only if no reader can store a
+            // lease, or if a lower retention has no other way to make room.
+            let applies_start = !is_recorded
+                && (basis.store_time == SystemTime::UNIX_EPOCH
+                    || basis.max_retention < Duration::MAX
+                    || Box::pin(self.is_lease_refused()).await?);
+            let unrecorded_start = next_start.filter(|_| applies_start).unwrap_or_default();
             protection = self.read_protection(basis).await?;
             if !is_recorded {
-                // A store that refuses the summary also refuses each new lease.
-                protection.journal_start =
-                    protection.journal_start.max(next_start.unwrap_or_default());
+                protection.journal_start = protection.journal_start.max(unrecorded_start);
                 thinning.unrecorded_plan = plan;
             }
         }

@@ -100,18 +100,18 @@ pub(crate) struct StoredEvidence {
 }
 
 impl Volume {
-    /// Reads the evidence against a manifest with `version`, without `checked_leases` and the leases whose
+    /// Reads the evidence against a manifest with `origin`, without `checked_leases` and the leases whose
     /// keys `is_own` accepts. Fails unless the store returns every record.
     pub(crate) async fn read_evidence(
         &self,
-        version: Version,
+        origin: ManifestOrigin,
         checked_leases: &LeaseEtags,
         is_own: impl Fn(&str) -> bool,
     ) -> Result<StoredEvidence> {
         let ((leases, lease_etags), snapshots, (pins, segments), history, owner) = try_join5(
             self.read_changed_leases(checked_leases, is_own),
             self.read_named_snapshots(),
-            try_join(self.list_pins(), self.list_next_segments(version)),
+            try_join(self.list_pins(), self.list_next_segments(origin)),
             self.read_history(),
             async { Ok(self.store.with_opening_policy().get_optional(OWNER_KEY).await?) },
         )
@@ -124,7 +124,7 @@ impl Volume {
 
     /// Like [`Self::read_evidence`], but omits each record and listing that the store refuses, or fails to
     /// return outside an outage.
-    pub(crate) async fn read_available_evidence(&self, version: Version) -> Result<Evidence> {
+    pub(crate) async fn read_available_evidence(&self, origin: ManifestOrigin) -> Result<Evidence> {
         let read_history = async {
             let summary = self.read_or_skip(HISTORY_SUMMARY_KEY, || self.read_history_summary());
             let list_objects = async { keep_outage(self.list_history_objects().await) };
@@ -133,7 +133,7 @@ impl Volume {
         };
         let read_owner = || async { Ok(self.store.get_optional(OWNER_KEY).await?) };
         let read_keys = try_join(async { keep_outage(self.list_pins().await) }, async {
-            keep_outage(self.list_next_segments(version).await)
+            keep_outage(self.list_next_segments(origin).await)
         });
         let read_records = try_join3(
             self.read_available_leases(),

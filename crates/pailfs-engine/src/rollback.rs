@@ -122,7 +122,7 @@ impl Volume {
     /// which was read before the call.
     pub async fn check_readable_references(&self, manifest: &Manifest) -> Result<()> {
         let check_records = async {
-            let evidence = Box::pin(self.read_available_evidence(manifest.version)).await?;
+            let evidence = Box::pin(self.read_available_evidence(manifest.get_origin())).await?;
             self.confirm_rollback(manifest, |manifest| evidence.check_manifest(manifest)).await
         };
         let (_, heartbeat_outcome) =
@@ -177,7 +177,7 @@ impl Volume {
     /// Like [`Volume::check_rollback`], but a damaged lease or named snapshot fails too.
     async fn check_all_records(&self, manifest: &Manifest) -> Result<()> {
         let StoredEvidence { evidence, snapshot_error, .. } =
-            self.read_evidence(manifest.version, &LeaseEtags::new(), |_| false).await?;
+            self.read_evidence(manifest.get_origin(), &LeaseEtags::new(), |_| false).await?;
         let lease_error = evidence.leases.iter().find_map(|lease| lease.record.clone().err());
         snapshot_error.or(lease_error).map_or(Ok(()), Err)?;
         self.confirm_rollback(manifest, |manifest| evidence.check_manifest(manifest)).await
@@ -230,7 +230,7 @@ impl Volume {
         }
         // A damaged record stops collection, and must not keep a writer from opening as well.
         let StoredEvidence { evidence, lease_etags: mut etags, .. } =
-            self.read_evidence(manifest.version, checked_leases, is_own).await?;
+            self.read_evidence(manifest.get_origin(), checked_leases, is_own).await?;
         self.confirm_rollback(manifest, |manifest| evidence.check_manifest(manifest)).await?;
         let is_covered = |lease: &&LeaseInfo| {
             lease.record.as_ref().is_ok_and(|record| record.version <= manifest.version)

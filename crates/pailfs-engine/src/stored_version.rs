@@ -146,16 +146,11 @@ impl Reader {
         volume: &Arc<Volume>,
         selector: TimeSelector,
     ) -> Result<(Self, Option<HistoryGap>)> {
-        let (selector, journal_error) =
-            match Box::pin(Self::open_commit_at(volume, selector)).await? {
-                CommitSelection::Opened(reader, gap) => return Ok((reader, gap)),
-                // The manifest has later commits, so the gap needs an end like that of any other age.
-                CommitSelection::Expired if selector == TimeSelector::NOW => {
-                    (TimeSelector::Age(SAME_TIME_STEP), None)
-                }
-                CommitSelection::NotCovered | CommitSelection::Expired => (selector, None),
-                CommitSelection::Unreadable(error) => (selector, Some(error)),
-            };
+        let journal_error = match Box::pin(Self::open_commit_at(volume, selector)).await? {
+            CommitSelection::Opened(reader, gap) => return Ok((reader, gap)),
+            CommitSelection::NotCovered | CommitSelection::Expired => None,
+            CommitSelection::Unreadable(error) => Some(error),
+        };
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -164,7 +159,7 @@ impl Reader {
             let (index, end_time) =
                 selection.map_err(|error| journal_error.clone().unwrap_or(error))?;
             if end_time.is_none()
-                && let Some(head) = volume.read_segment_after(points[index].version).await?
+                && let Some(head) = volume.read_segment_after(None).await?
                 && head.sync_version > points[index].version
                 && let Some(reader) = Self::open_journaled(volume, head.clone()).await?
             {
@@ -283,6 +278,11 @@ impl Volume {
             clock.record_reading(self, lease.modified_at, started_at);
         }
         Ok(clock)
+    }
+
+    /// Whether the store refuses a new lease for lack of space.
+    pub(crate) async fn is_lease_refused(self: &Arc<Self>) -> Result<bool> {
+        Ok(self.options.has_reader_lease && self.list_temporary_lease().await?.is_none())
     }
 
     /// Lists a new lease on no version, which shows the store's time: a reader may write nothing else.

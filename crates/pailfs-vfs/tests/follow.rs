@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use common::MemoryBackend;
+use pailfs_engine::format::{Envelope, Manifest};
 use pailfs_engine::{Error, Options, Version, Volume, Writer};
-use pailfs_vfs::WritableDirectory;
 use pailfs_vfs::transfer::{FollowOptions, Follower, PromotionReport};
+use pailfs_vfs::{SnapshotSet, WritableDirectory};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -133,6 +134,35 @@ async fn running_follower_replaces_an_object_that_the_replica_has_lost() {
         version
     };
     Box::pin(regions.follow_source(delete_logs)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_stays_current_after_a_follower_drops_the_series_id() {
+    let regions = Regions::default();
+    let version = regions.commit_file("first").await;
+    Box::pin(regions.follow_source(async |_| version)).await.unwrap();
+    let set_series_id = |series_id| {
+        let mut objects = regions.target.objects.lock();
+        let object = objects.get_mut("manifest").unwrap();
+        let mut manifest = Manifest::decode("manifest", &object.body).unwrap();
+        manifest.replication.as_mut().unwrap().commit.as_mut().unwrap().series_id = series_id;
+        object.body = manifest.encode();
+    };
+    set_series_id(Some(7));
+    let volume = regions.target.connect_with_options(Options::default());
+    let snapshots = SnapshotSet::open(&volume).await.unwrap();
+    // A follower of an earlier release does not know the field.
+    set_series_id(None);
+    let check_staleness = async |_: &Follower| {
+        for _ in 0..60 {
+            snapshots.get_reader().record_activity();
+            sleep(Duration::from_secs(1)).await;
+        }
+        let staleness = snapshots.get_freshness().staleness_seconds[&version];
+        assert!(staleness < 10.0, "{staleness}");
+        version
+    };
+    Box::pin(regions.follow_source(check_staleness)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

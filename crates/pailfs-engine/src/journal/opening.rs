@@ -98,7 +98,7 @@ impl Reader {
 
     /// Opens the files of `version`, from the journal, a restore point or a named snapshot.
     pub(crate) async fn open_commit(volume: &Arc<Volume>, version: Version) -> Result<Self> {
-        let (mut missing_error, mut head_version) = (Error::LeaseExpired, Version(0));
+        let (mut missing_error, mut head_origin) = (Error::LeaseExpired, None);
         for _ in 0..MAX_SELECTION_ATTEMPTS {
             let journal = match volume.read_manifest_or_loss().await? {
                 Ok(head) => volume.list_journal(head).await?,
@@ -107,7 +107,7 @@ impl Reader {
                     break;
                 }
             };
-            head_version = journal.head.version;
+            head_origin = Some(journal.head.get_origin());
             missing_error = Volume::report_missing_version(version, &journal);
             match journal.find_version(volume, version).await {
                 Ok(Some(manifest)) => match Self::open_journaled(volume, manifest).await? {
@@ -128,8 +128,8 @@ impl Reader {
             return Ok(reader);
         }
         // The segments outlive a manifest that is lost or rolled back.
-        if version > head_version
-            && let Some(head) = volume.read_segment_after(head_version).await?
+        if head_origin.is_none_or(|origin| version > origin.version)
+            && let Some(head) = volume.read_segment_after(head_origin).await?
             && let Some(found) =
                 volume.list_journal(head).await?.find_version(volume, version).await?
         {
@@ -192,6 +192,13 @@ impl Reader {
                 return Ok(CommitSelection::Opened(reader, gap));
             }
         }
+        if selector == TimeSelector::NOW {
+            // Without a commit window, each of a busy writer's commits expires with the next one.
+            let reader = Box::pin(Self::open_newest_commit(volume)).await?;
+            let sync_version = reader.get_head().snapshot.get_manifest().sync_version;
+            let gap = HistoryGap::after_commit(sync_version, resolved_time);
+            return Ok(CommitSelection::Opened(reader, Some(gap)));
+        }
         Ok(CommitSelection::Expired)
     }
 }
@@ -208,7 +215,7 @@ async fn list_journal_for(
     };
     let head = volume.read_manifest_or_loss().await?.ok().filter(has_commit);
     let Some(head) = head else { return Ok(None) };
-    let list_segments = volume.list_next_segments(head.version);
+    let list_segments = volume.list_next_segments(head.get_origin());
     let (journal, history, segments) =
         try_join3(volume.list_journal(head), volume.read_history(), list_segments).await?;
     if history.list_restore_points().iter().any(|point| point.is_named_by(selector)) {

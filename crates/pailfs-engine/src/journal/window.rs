@@ -5,7 +5,7 @@
 //! segment and the history summary, so a restore refers to no object of such a version.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -15,6 +15,7 @@ use super::listing::JournalListing;
 use super::segment::SEGMENT_PREFIX;
 use crate::format::{Envelope, Manifest};
 use crate::keys::MANIFEST_KEY;
+use crate::rollback::ManifestOrigin;
 use crate::{Error, Result, Version, Volume};
 
 const CONCURRENT_SEGMENT_READS: usize = 32;
@@ -27,15 +28,48 @@ impl Volume {
         Ok(objects.iter().filter_map(|object| SegmentName::parse_key(&object.key)).collect())
     }
 
-    /// Lists the segments of at least the 5,000 versions from `version` on. A writer stores one about every
+    /// Returns those of `names` that can be successors of `origin`. That omits the segments of a history
+    /// that a rollback has abandoned before `origin` was published, whatever their versions and epochs.
+    async fn select_successors(
+        &self,
+        mut names: Vec<SegmentName>,
+        origin: ManifestOrigin,
+    ) -> Result<Vec<SegmentName>> {
+        names.retain(|name| name.origin.version > origin.version);
+        names.sort_by_key(|name| Reverse(name.origin.version));
+        let mut successors = Vec::new();
+        let mut is_successor_by_writer = BTreeMap::from([((origin.epoch, origin.writer_id), true)]);
+        for name in names {
+            let writer = (name.origin.epoch, name.origin.writer_id);
+            let is_successor = match is_successor_by_writer.get(&writer) {
+                Some(&is_successor) => is_successor,
+                None if name.origin.epoch <= origin.epoch => false,
+                // Only the body has the earlier writers. An unreadable segment counts as a successor.
+                None => {
+                    let (key, read) = (name.format_key(), self.read_segment(&name));
+                    let segment = Box::pin(self.isolate_object_failure(&key, read)).await?;
+                    segment.ok().flatten().is_none_or(|segment| segment.is_descendant_of(origin))
+                }
+            };
+            is_successor_by_writer.insert(writer, is_successor);
+            successors.extend(is_successor.then_some(name));
+        }
+        Ok(successors)
+    }
+
+    /// Lists the segments of at least the 5,000 versions after `origin`. A writer stores one about every
     /// 30, and a listing of them all would delay a takeover by seconds.
-    pub(crate) async fn list_next_segments(&self, version: Version) -> Result<Vec<SegmentName>> {
-        let versions = [version.0, version.0 + VERSIONS_PER_PREFIX / 2];
+    pub(crate) async fn list_next_segments(
+        &self,
+        origin: ManifestOrigin,
+    ) -> Result<Vec<SegmentName>> {
+        let versions = [origin.version.0, origin.version.0 + VERSIONS_PER_PREFIX / 2];
         let format_prefix = |version| {
             format!("{SEGMENT_PREFIX}{}.{:016}", self.get_id(), version / VERSIONS_PER_PREFIX)
         };
         let prefixes = BTreeSet::from(versions.map(format_prefix));
-        Ok(try_join_all(prefixes.iter().map(|prefix| self.list_segments(prefix))).await?.concat())
+        let names = try_join_all(prefixes.iter().map(|prefix| self.list_segments(prefix))).await?;
+        self.select_successors(names.concat(), origin).await
     }
 
     /// Returns the newest manifest of the segment `name`, unless it has been deleted.
@@ -63,8 +97,12 @@ impl Volume {
         }))
     }
 
-    /// Returns the newest readable segment, if its version exceeds `version`.
-    pub(crate) async fn read_segment_after(&self, version: Version) -> Result<Option<Manifest>> {
+    /// Returns the newest readable segment that is a successor of `origin`. Without an `origin`, a segment
+    /// must be a successor of the newest restore point, or have at most its version.
+    pub(crate) async fn read_segment_after(
+        &self,
+        origin: Option<ManifestOrigin>,
+    ) -> Result<Option<Manifest>> {
         // Without a manifest, only a restore point shows that a segment is an earlier volume's.
         if self.find_id().is_none() {
             for point in self.list_restore_points().await?.iter().rev() {
@@ -74,7 +112,13 @@ impl Volume {
             }
         }
         let mut names = self.list_segments(SEGMENT_PREFIX).await?;
-        names.retain(|name| name.origin.version > version && !self.is_other_volume(name.volume_id));
+        names.retain(|name| !self.is_other_volume(name.volume_id));
+        if let Some(origin) = origin {
+            names = self.select_successors(names, origin).await?;
+        } else if let Some(point) = self.read_history().await?.get_newest_point() {
+            let later = names.extract_if(.., |name| name.origin.version > point.version).collect();
+            names.extend(self.select_successors(later, point).await?);
+        }
         names.sort_by_key(|name| Reverse(name.origin.version));
         for name in &names {
             if let Some(head) = self.skip_unreadable_segment(name, self.read_segment(name)).await? {
@@ -88,11 +132,11 @@ impl Volume {
     /// that of a lost manifest, without a segment.
     pub(super) async fn read_journal_head(&self, version: Version) -> Result<Result<Manifest>> {
         let current = self.read_manifest_or_loss().await?;
-        let current_version = current.as_ref().map_or(Version(0), |manifest| manifest.version);
-        if current_version >= version {
+        let origin = current.as_ref().ok().map(Manifest::get_origin);
+        if origin.map_or(Version(0), |origin| origin.version) >= version {
             return Ok(current);
         }
-        Ok(self.read_segment_after(current_version).await?.map_or(current, Ok))
+        Ok(self.read_segment_after(origin).await?.map_or(current, Ok))
     }
 
     /// Returns each manifest of the commit window, newest first, without taking a lease. There is none if the

@@ -30,7 +30,39 @@ impl Reader {
         {
             return Ok(reader);
         }
-        // No record protects the version, so it expires with the reader's lease.
+        Self::open_under_lease(volume, manifest, source).await
+    }
+
+    /// Opens the newest commit without following the volume. Unlike [`Self::open_journaled`], it takes a lease
+    /// before it selects the commit, so it needs no commit window.
+    pub(crate) async fn open_newest_commit(volume: &Arc<Volume>) -> Result<Self> {
+        let follower = Self::open(volume).await?;
+        let (snapshot, now) = (follower.get_head().snapshot, volume.get_time());
+        let open_commit = async {
+            let lease = snapshot.get_lease_id().zip(snapshot.get_lease_remaining());
+            let (lease_id, remaining) = lease.ok_or_else(|| {
+                Error::InvalidArgument(
+                    "cannot select `now`: the writer keeps replacing the newest commit, and neither a \
+                     commit window nor a lease protects it; omit the time to read the newest version"
+                        .into(),
+                )
+            })?;
+            let encoded_manifest = &snapshot.encode_manifest();
+            let source =
+                ReopenSource { encoded_manifest, lease_id, lease_ends_at: now + remaining };
+            Self::open_under_lease(volume, snapshot.get_manifest().clone(), &source).await
+        };
+        let result = open_commit.await;
+        follower.close().await;
+        result
+    }
+
+    /// Opens `manifest`, which only the lease of `source` protects, so it expires with the reader's lease.
+    async fn open_under_lease(
+        volume: &Arc<Volume>,
+        manifest: Manifest,
+        source: &ReopenSource<'_>,
+    ) -> Result<Self> {
         let stored_version = Some((super::poller::UNWRITTEN_KEY.into(), Error::LeaseExpired));
         Self::start(volume, stored_version, manifest, ETag("absent".into()), Some(source)).await
     }

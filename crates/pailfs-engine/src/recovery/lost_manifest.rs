@@ -108,7 +108,7 @@ impl LostManifest {
         let (leases, objects) =
             try_join(volume.read_leases(), volume.list_stored_objects()).await?;
         let StoredEvidence { mut evidence, snapshot_error, .. } =
-            volume.read_evidence(manifest.version, &LeaseEtags::new(), |_| false).await?;
+            volume.read_evidence(manifest.get_origin(), &LeaseEtags::new(), |_| false).await?;
         evidence.leases.extend(leases);
         // A writer that commits nothing stores no restore point, but can store a segment.
         if let Some(name) = evidence.segments.iter().max_by_key(|name| name.origin.version)
@@ -167,9 +167,9 @@ impl LostManifest {
         objects: &[(ObjectId, u32)],
     ) -> Result<Manifest> {
         let volume = source.get_volume();
-        let (version, no_leases) = (source.get_manifest().version, LeaseEtags::new());
+        let (origin, no_leases) = (source.get_manifest().get_origin(), LeaseEtags::new());
         let (StoredEvidence { evidence, .. }, stored) = try_join(
-            volume.read_evidence(version, &no_leases, |_| false),
+            volume.read_evidence(origin, &no_leases, |_| false),
             volume.list_stored_versions(),
         )
         .await?;

@@ -28,6 +28,8 @@ pub struct SnapshotDirectory {
     pub first_version: Version,
     /// The [`Manifest::get_series_id`] of that sync.
     pub series_id: u64,
+    /// The origin of the source's sync, if the volume is a replica.
+    source_origin: Option<String>,
     /// The files.
     pub namespace: Namespace,
     /// `None` once the snapshot is released.
@@ -49,11 +51,22 @@ impl SnapshotDirectory {
             version,
             first_version: Version(find_first_version(version.0, first_versions)),
             series_id: manifest.get_series_id(),
+            source_origin: manifest.get_source_commit().map(|commit| commit.origin.clone()),
             namespace,
             snapshot: RwLock::new(Some(snapshot)),
             pinned_manifests: Mutex::default(),
             prefetcher,
         })
+    }
+
+    /// Whether `manifest` is in the series of this snapshot. A follower of an earlier release drops the
+    /// series id of the sync that it takes over, so the same sync of the source counts too.
+    pub(super) fn is_in_series_of(&self, manifest: &Manifest) -> bool {
+        self.series_id == manifest.get_series_id()
+            || manifest.get_source_commit().is_some_and(|commit| {
+                commit.version == self.version.0
+                    && Some(&commit.origin) == self.source_origin.as_ref()
+            })
     }
 
     /// Whether the manifest meets `predicate`. A rebase can change the result.

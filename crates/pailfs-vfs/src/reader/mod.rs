@@ -198,7 +198,7 @@ impl SnapshotSet {
         let latest = retained.values_mut().next_back();
         match latest {
             Some(latest) if latest.directory.version >= version => {
-                if latest.directory.series_id == snapshot.get_manifest().get_series_id() {
+                if latest.directory.is_in_series_of(snapshot.get_manifest()) {
                     latest.confirmed_at = latest.confirmed_at.max(confirmed_at);
                 }
                 latest.directory.rebase(snapshot);

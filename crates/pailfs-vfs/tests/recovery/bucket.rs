@@ -13,8 +13,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use pailfs_engine::{Options, Volume};
 use pailfs_store::{
-    Backend, Condition, ETag, HostTime, ListCursor, ListPage, Object, ObjectInfo, Platform, Result,
-    Store, StoreError, VolumeUrl,
+    Backend, Condition, ETag, Failure, FailureKind, HostTime, ListCursor, ListPage, Object,
+    ObjectInfo, Platform, Result, Store, StoreError, VolumeUrl,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -42,6 +42,8 @@ pub struct Bucket {
     pub outage_trigger: Mutex<Option<(String, Duration)>>,
     /// Each PUT of a key with this prefix is refused.
     pub refused_write_prefix: Mutex<Option<&'static str>>,
+    /// The store has no space for an object whose key has one of these prefixes.
+    pub oversized_prefixes: Mutex<Vec<&'static str>>,
     /// The wall clock of each process is 10 minutes behind, and a listing of the manifest takes 3 s.
     pub has_slow_writer_clock: Mutex<bool>,
     outage_end: Mutex<Instant>,
@@ -88,6 +90,7 @@ impl Bucket {
             url: format!("s3://bucket/{prefix}").parse().unwrap(),
             related_buckets: Mutex::default(),
             refused_write_prefix: Mutex::default(),
+            oversized_prefixes: Mutex::default(),
             has_slow_writer_clock: Mutex::default(),
             objects: Mutex::default(),
             read_errors: Mutex::default(),
@@ -188,6 +191,12 @@ impl Backend for Bucket {
         self.send_request().await?;
         if self.refused_write_prefix.lock().is_some_and(|prefix| key.starts_with(prefix)) {
             return Err(StoreError::Rejected(format!("HTTP 403 for {key}").into()));
+        }
+        if self.oversized_prefixes.lock().iter().any(|prefix| key.starts_with(prefix)) {
+            return Err(StoreError::Rejected(Failure::new(
+                FailureKind::OutOfSpace,
+                "quota exceeded",
+            )));
         }
         let mut objects = self.objects.lock();
         let satisfied_condition = Condition::from_object(objects.get(key).cloned());

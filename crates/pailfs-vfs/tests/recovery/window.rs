@@ -62,6 +62,55 @@ async fn repair_names_the_newest_segment_of_a_lost_or_older_manifest() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn segments_of_an_accepted_rollback_are_ignored() {
+    // The abandoned segments have a lower, the same or a higher epoch than the manifest.
+    for (abandoned_writer_count, new_writer_count) in [(1, 2), (1, 1), (3, 1)] {
+        let bucket = Bucket::new(1);
+        bucket.write_values(create_options(), &[1]).await;
+        let older_objects = bucket.objects.lock().clone();
+        for _ in 0..abandoned_writer_count {
+            bucket.write_and_kill(create_options(), &Vec::from_iter(2..=30)).await;
+        }
+        let mut segments = std::mem::replace(&mut *bucket.objects.lock(), older_objects);
+        segments.retain(|key, _| key.starts_with("commits/"));
+        // A writer of an earlier release ignores the segments.
+        for _ in 0..new_writer_count {
+            bucket.write_values(create_options(), &[99]).await;
+        }
+        bucket.objects.lock().extend(segments);
+
+        assert_eq!(bucket.export_latest().await, 99);
+        assert_eq!(bucket.export_value(&NOW).await.unwrap(), 99);
+        assert!(bucket.repair_volume().await.unwrap().outcome.is_intact());
+        bucket.collect_garbage().await.unwrap();
+        bucket.write_values(create_options(), &[100]).await;
+        bucket.apply_fault("manifest", Fault::Missing);
+        assert_eq!(bucket.export_value(&NOW).await.unwrap(), 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn now_selects_the_newest_commit_of_a_busy_writer_without_a_window() {
+    let bucket = Bucket::new(1);
+    bucket.write_values(create_options_without_history(), &[1]).await;
+    let write_and_export = async |volume: &Arc<Volume>| {
+        let directory = WritableDirectory::open(volume).await.unwrap();
+        commit_value(&directory, 2).await;
+        let write = async {
+            for value in 3..=u8::MAX {
+                commit_value(&directory, value).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = write => panic!("the export has outlasted the writer"),
+            value = bucket.export_value(&NOW) => value.unwrap(),
+        }
+    };
+    assert!(bucket.run_process(create_options(), write_and_export).await >= 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn repair_uses_a_copy_that_only_the_window_has() {
     let bucket = Bucket::new(1);
     bucket.write_and_kill(create_options(), &[1, 2, 3, 2]).await;
@@ -170,4 +219,26 @@ async fn dormant_writer_stores_its_restore_point_promptly() {
     };
     let dormancy_timeout = Duration::from_secs(2);
     bucket.run_process(Options { dormancy_timeout, ..create_options() }, write).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collector_keeps_commits_whose_expiry_it_cannot_record_unless_leases_are_refused() {
+    for refuses_leases in [false, true] {
+        let bucket = Bucket::new(1);
+        let versions = bucket.write_values(create_options(), &Vec::from_iter(2..=30)).await;
+        // This round records the age of the last restore point.
+        bucket.collect_garbage().await.unwrap();
+        sleep(Duration::from_secs(7200)).await;
+        *bucket.oversized_prefixes.lock() =
+            ["history-summary"].into_iter().chain(refuses_leases.then_some("leases/")).collect();
+        let segment_keys = bucket.list_keys("commits/");
+        bucket.collect_garbage().await.unwrap();
+        if refuses_leases {
+            assert!(bucket.list_keys("commits/").len() < segment_keys.len());
+        } else {
+            let selector = VersionSelector::Version(versions[10]);
+            assert_eq!(bucket.export_value(&selector).await.unwrap(), 12);
+            assert_eq!(bucket.list_keys("commits/"), segment_keys);
+        }
+    }
 }
