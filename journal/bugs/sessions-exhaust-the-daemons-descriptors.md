@@ -12,6 +12,9 @@ If nothing is, the daemon refuses the connection, and the call waits for one of 
 **A regression of the first fix.** A second tester found that a blocked scan then took all of its session's connections, so that commits and polls waited behind it.
 Concurrent reads now leave two connections to other calls, which `blocked_reads_leave_connections_for_other_calls` in `crates/pailfs-client` tests.
 
+With those spare connections, the test at a limit of 128 then hung in the gate. The shares were fractions of the limit, and ignored the daemon's own 22 descriptors, so it could not even accept a connection to refuse it.
+48 descriptors are now always left. A limit of 128 therefore admits 15 sessions instead of 16, so the test uses 256. Leaving 64 made a cached read wait behind a blocked one at that limit.
+
 **Limit.** The connections to the store have no limit that follows the descriptors'. With a hard limit of 256 or less, a burst of downloads can still delay calls until its idle connections end after 15 s.
 
 **Cost.** Attaches are refused from one session for every 6.7 descriptors. Idle sessions used to fit into about 4 each.

@@ -250,14 +250,14 @@ def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(store, writers,
     first_readers = create_tenants("readers")
     first_readers.attach_volume("a")
     [pid] = first_readers.list_daemon_pids(["a"])
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (128, 128))
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
     # Each attachment has its own session, and all share one volume of the daemon.
-    readers, names = create_tenants("readers"), [f"reader_{index}" for index in range(40)]
+    readers, names = create_tenants("readers"), [f"reader_{index}" for index in range(60)]
     with pytest.raises(duckdb.IOException, match="ulimit -Hn"):
         for name in names:
             readers.attach_volume("a", name)
     open_names = names[: names.index(name)]
-    assert len(open_names) >= 128 // 8
+    assert len(open_names) >= 256 // 8
     assert readers.list_daemon_pids(open_names) == {pid}
 
     # The scans' further connections are refused, so they wait for their reserved ones.

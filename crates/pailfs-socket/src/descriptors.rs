@@ -15,6 +15,8 @@ const SESSION_DESCRIPTOR_COUNT: u64 = RESERVED_CONNECTION_COUNT as u64 + 1;
 const VOLUME_DESCRIPTOR_COUNT: u64 = 1;
 /// The share of a volume with one session, including that of the store and the cache.
 const LIMIT_PER_SESSION: u64 = 8;
+/// Always left for the runtime, the log, the cache's files, the store, and connections to refuse.
+const UNCOUNTED_DESCRIPTOR_COUNT: u64 = 48;
 
 struct Usage {
     reserved_count: u64,
@@ -38,14 +40,17 @@ impl DescriptorPermit {
 
     fn borrow_descriptor() -> Result<Self> {
         let permit = Usage { reserved_count: 0, borrowed_count: 1 };
-        Self::acquire_permit(permit, |usage, limit| usage.count_all() < limit / 8 * 7)
+        Self::acquire_permit(permit, |usage, limit| {
+            usage.count_all() + UNCOUNTED_DESCRIPTOR_COUNT.max(limit / 8) < limit
+        })
     }
 
     fn reserve_descriptors(reserved_count: u64, spare_count: u64) -> Result<Self> {
         let required_count = reserved_count + spare_count;
         Self::acquire_permit(Usage { reserved_count, borrowed_count: 0 }, |usage, limit| {
             usage.reserved_count + required_count <= limit.div_ceil(8) * 6
-                && usage.count_all() + required_count <= limit / 16 * 15
+                && usage.count_all() + required_count + UNCOUNTED_DESCRIPTOR_COUNT.max(limit / 16)
+                    <= limit
         })
     }
 
