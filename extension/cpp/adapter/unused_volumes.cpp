@@ -5,6 +5,7 @@
 #include "common/cancellation.hpp"
 #include "common/host_calls.hpp"
 #include "common/volume_files.hpp"
+#include "common/volume_private_members.hpp"
 #include "duckdb/catalog/catalog_entry/duck_schema_entry.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
 #include "duckdb/catalog/default/default_schemas.hpp"
@@ -15,7 +16,6 @@
 #include "duckdb/parser/statement/set_statement.hpp"
 #include "duckdb/planner/planner_extension.hpp"
 #include "replay/replay_manager.hpp"
-#include "writer/volume_private_members.hpp"
 
 #include <optional>
 #include <sys/syscall.h>

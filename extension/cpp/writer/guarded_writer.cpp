@@ -1,11 +1,11 @@
 #include "writer/guarded_writer.hpp"
 
 #include "common/cancellation.hpp"
+#include "common/volume_private_members.hpp"
 #include "replay/replay_isolation.hpp"
 #include "writer/cancelled_transactions.hpp"
 #include "writer/commit_outcome.hpp"
 #include "writer/sequence_values.hpp"
-#include "writer/volume_private_members.hpp"
 
 #include <cstdio>
 #include <optional>

@@ -2,6 +2,7 @@
 
 #include "common/cancellation.hpp"
 #include "common/live_contexts.hpp"
+#include "common/volume_private_members.hpp"
 #include "duckdb/execution/operator/set/physical_recursive_cte_state.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
@@ -14,7 +15,6 @@
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "tuning/wal_bytes.hpp"
 #include "writer/drained_result.hpp"
-#include "writer/volume_private_members.hpp"
 
 #include <thread>
 
