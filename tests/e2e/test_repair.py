@@ -362,7 +362,8 @@ def test_repair_does_not_undo_a_restore_that_only_its_log_object_shows(
     store.delete_object(MANIFEST_KEY)
     old_keys = store.list_objects("volume/history/").keys()
     run_successfully("restore", url, "older")
-    for key in {MANIFEST_KEY, *store.list_objects("volume/history/")} - old_keys:
+    # On MinIO, `owner` shows that restore too.
+    for key in {MANIFEST_KEY, "volume/owner", *store.list_objects("volume/history/")} - old_keys:
         store.delete_object(key)
     assert "may lack later commits: logs/" in run_expecting_error("repair", url)
 

@@ -16,6 +16,6 @@ def test_backslash_that_a_listing_changes_is_refused(monkeypatch, tmp_path):
         import_generated_file(url, tmp_path, 1)
         assert "does not list" in run_expecting_error("snapshot", "create", url, "a\\b")
         assert run_successfully("snapshot", "list", url) == ""
-        assert "does not list" in run_expecting_error("import", tmp_path / "x.duckdb", f"{url}2\\b")
+        assert "a backslash" in run_expecting_error("import", tmp_path / "x.duckdb", f"{url}2\\b")
         run_successfully("delete", url, "--yes")
         import_generated_file(url, tmp_path, 1)
