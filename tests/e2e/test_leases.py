@@ -61,6 +61,15 @@ def is_latest_refused(mount):
     return False
 
 
+def is_read_refused(stream):
+    try:
+        os.pread(stream.fileno(), 100, 0)
+    except OSError as error:
+        assert EIO_MESSAGE in str(error)
+        return True
+    return False
+
+
 def test_mount_outlives_its_named_snapshot_and_protects_only_that_version(
     store, url, snapshot_content, snapshot_log_key, start_mount
 ):
@@ -165,8 +174,12 @@ def test_reader_fails_once_its_lease_has_ended_and_recovers(store, snapshot_cont
     with (mount.latest / "x.duckdb").open("rb", buffering=0) as stream:
         assert os.pread(stream.fileno(), 100, 0) == snapshot_content[:100]
         with store.add_rule("error", client="reader", status=403):
+            # A refusal is no outage, so a new client gets no snapshot without the whole lease.
             wait_until(lambda: is_latest_refused(mount))
+            assert get_lease_remaining(mount) < LEASE_SECONDS
+            wait_until(lambda: is_read_refused(stream))
             assert get_lease_remaining(mount) == 0
+            assert is_latest_refused(mount)
             with pytest.raises(OSError, match=EIO_MESSAGE):
                 os.pread(stream.fileno(), 100, 0)
             status = mount.get_status()

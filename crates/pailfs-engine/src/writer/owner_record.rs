@@ -192,16 +192,18 @@ impl Volume {
         };
         let read_record = async {
             match store.get(OWNER_KEY).await {
-                Err(StoreError::Rejected(_)) if known.has_owner_record.is_none() => Ok(None),
-                result => Ok(Some(result?)),
+                // It must not cancel `poll`, whose refusal is the evidence of revoked access.
+                Err(error @ StoreError::Rejected(_)) => Ok(Err(error)),
+                result => Ok(Ok(result?)),
             }
         };
         let (reply, record) = try_join(poll, read_record).await?;
-        let Some(record) = record else {
+        if record.is_err() && known.has_owner_record.is_none() {
             // Some stores refuse to read a missing key. Another poll ends the refusal in the status.
             self.is_owner_record_denied.store(true, Relaxed);
             return self.decode_manifest(store.get(MANIFEST_KEY).await?).map(Some);
-        };
+        }
+        let record = record?;
         let newest =
             reply.as_ref().map(|reply| &reply.0).or((known_etag == *etag).then_some(&known));
         if newest.is_some_and(|newest| newest.check_recorded_version(record.as_ref()).is_ok()) {
