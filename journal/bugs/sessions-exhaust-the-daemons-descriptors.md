@@ -13,7 +13,7 @@ If nothing is, the daemon refuses the connection, and the call waits for one of 
 Concurrent reads now leave two connections to other calls, which `blocked_reads_leave_connections_for_other_calls` in `crates/pailfs-client` tests.
 
 With those spare connections, the test at a limit of 128 then hung in the gate. The shares were fractions of the limit, and ignored the daemon's own 22 descriptors, so it could not even accept a connection to refuse it.
-48 descriptors are now always left. A limit of 128 therefore admits 15 sessions instead of 16, so the test uses 256. Leaving 64 made a cached read wait behind a blocked one at that limit.
+48 descriptors are now always left. A limit of 128 therefore admits 15 sessions instead of 16, so the test's case at 128 is an expected failure, and a case at 256 checks the scans. Leaving 64 made a cached read wait behind a blocked one at that limit.
 
 **Limit.** The connections to the store have no limit that follows the descriptors'. With a hard limit of 256 or less, a burst of downloads can still delay calls until its idle connections end after 15 s.
 

@@ -6,6 +6,7 @@ import subprocess
 from testkit.mount import REPOSITORY_ROOT
 
 MAX_USER_MANUAL_WORD_COUNT = 14_100
+MAX_KNOWN_ISSUES_SUMMARY_WORD_COUNT = 500
 MAX_INTERNALS_WORD_COUNT = 4_400
 
 
@@ -28,6 +29,7 @@ def test_user_manual_is_within_its_word_limit():
     pages = list_pages("README.md", "docs/*.md", ":!docs/known-issues.md", ":!docs/internals")
     readme = (REPOSITORY_ROOT / "README.md").read_text()
     known_issues = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    assert len(known_issues.split()) < MAX_KNOWN_ISSUES_SUMMARY_WORD_COUNT
     assert 0 < count_words(pages) - len(known_issues.split()) < MAX_USER_MANUAL_WORD_COUNT
 
 

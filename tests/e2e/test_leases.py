@@ -61,12 +61,15 @@ def is_latest_refused(mount):
     return False
 
 
-def is_read_refused(stream):
+def is_read_refused(mount, stream):
+    """Fails if a read succeeds after the lease has ended."""
+    remaining_seconds = get_lease_remaining(mount)
     try:
         os.pread(stream.fileno(), 100, 0)
     except OSError as error:
         assert EIO_MESSAGE in str(error)
         return True
+    assert remaining_seconds > 0
     return False
 
 
@@ -177,7 +180,7 @@ def test_reader_fails_once_its_lease_has_ended_and_recovers(store, snapshot_cont
             # A refusal is no outage, so a new client gets no snapshot without the whole lease.
             wait_until(lambda: is_latest_refused(mount))
             assert get_lease_remaining(mount) < LEASE_SECONDS
-            wait_until(lambda: is_read_refused(stream))
+            wait_until(lambda: is_read_refused(mount, stream))
             assert get_lease_remaining(mount) == 0
             assert is_latest_refused(mount)
             with pytest.raises(OSError, match=EIO_MESSAGE):

@@ -19,6 +19,7 @@ from e2e.support import find_daemons, get_daemon_pid, wait_until
 from e2e.test_daemon_status import read_endpoint
 from extension.attachments import kill_process
 from extension.clients import BASE_CONFIG
+from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 from testkit.instances import connect_with_extension
 from testkit.mount import get_pailfs_binary, pause_process
 from testkit.ports import reserve_port
@@ -245,19 +246,22 @@ def test_volume_of_a_dead_client_is_closed(store, writers, start_python, open_re
     assert reader.execute("FROM items").fetchall() == [("a",)]
 
 
-def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(store, writers, create_tenants):
+@pytest.mark.parametrize("limit", [pytest.param(128, marks=KNOWN_ISSUE), 256])
+def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(
+    store, writers, create_tenants, limit
+):
     writers.execute(f"CREATE TABLE a.large AS {LARGE_TABLE}; CHECKPOINT a")
     first_readers = create_tenants("readers")
     first_readers.attach_volume("a")
     [pid] = first_readers.list_daemon_pids(["a"])
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
     # Each attachment has its own session, and all share one volume of the daemon.
     readers, names = create_tenants("readers"), [f"reader_{index}" for index in range(60)]
     with pytest.raises(duckdb.IOException, match="ulimit -Hn"):
         for name in names:
             readers.attach_volume("a", name)
     open_names = names[: names.index(name)]
-    assert len(open_names) >= 256 // 8
+    report_symptom_if(len(open_names) < limit // 8, f"only {len(open_names)} attachments fit")
     assert readers.list_daemon_pids(open_names) == {pid}
 
     # The scans' further connections are refused, so they wait for their reserved ones.
