@@ -280,6 +280,8 @@ def repeat_until_shortened(reader, query, parameters):
 )
 def test_plan_for_few_rows_is_right_for_many(reader, writer, query, thread_count):
     reader.execute(f"SET threads = {thread_count}")
+    # After slow first executions, a template would keep the long plan for all later ones.
+    reader.execute("SET GLOBAL pailfs_disabled_reuse = 'partials, templates'")
     repeat_until_shortened(reader, query, [3000])
     expected = writer.execute(query, [ROW_COUNT]).fetchall()
     assert reader.execute(query, [ROW_COUNT]).fetchall() == expected
