@@ -199,3 +199,8 @@ It checked 113,238 answers, with no violation and no error. The warm p50 was 8.8
 - One of its two scans took 258 s. The other had not ended when the machines were shut down: its peers had stopped, and it was reading from the store at about 11 MB/s. Its answer is unchecked.
 - Requests cost $152 a month, against a target of $150.
 - The run is too short for the other targets that it missed. The commit ratio of 2.4 has a baseline of two commits, and the growth of the bucket (1.21) and of the daemons' memory (about 2, to 824 MiB) spans the warm-up and the large checkpoint.
+
+## The questions for the next two runs
+
+1. **Where does the time go at full size on `157215db`?** Most figures above predate the fix of section 1, and many bug fixes have followed. The same 30 readers answer it, without the writer's faults.
+2. **Does the fleet's p99 follow the gains on one machine?** One run of the final code answers it, alternately with `157215db` on the same machines.

@@ -16,8 +16,9 @@ Row = dict[str, object]
 
 _FAULT_P99_LIMIT_SECONDS = 0.3
 _WINDOW_SECONDS = 5
-# Readers open a checkpoint, and rebuild what they reuse, within this time after the next commit.
-_CHECKPOINT_SECONDS = 3
+# Readers open a checkpoint, and rebuild what they reuse, within this time after its commit.
+_CHECKPOINT_SECONDS = 5
+_TIMELINE_SECONDS = 10
 
 
 def compute_percentiles(values: Array | list[float], *percents: float) -> list[float]:
@@ -36,6 +37,7 @@ def describe_latency(recording: Recording, phase: Phase) -> Iterator[Row]:
         for index in np.unique(requests["machine_index"])
     ]
     [p99] = compute_percentiles(milliseconds, 99)
+    is_after_checkpoint = _compute_checkpoint_ages(recording, requests) < _CHECKPOINT_SECONDS
     ends = [item["ended_at"] for item in recording.commits]
     gaps = [b - a for a, b in itertools.pairwise(ends) if phase.started_at <= b < phase.ended_at]
     commit_seconds = [
@@ -50,11 +52,25 @@ def describe_latency(recording: Recording, phase: Phase) -> Iterator[Row]:
         "p50; p99; max, ms": compute_percentiles(milliseconds, 50, 99, 100),
         "Target": "met" if p99 <= 1000 * _get_p99_limit(phase) else "MISSED",
         "Machines' p99: 50%; 90%; last": compute_percentiles(machine_p99s, 50, 90, 100),
+        "p99 after a checkpoint; otherwise": [
+            compute_percentiles(milliseconds[selection], 99)[0]
+            for selection in (is_after_checkpoint, ~is_after_checkpoint)
+        ],
         "Staleness p99; max, s": compute_percentiles(
             recording.compute_staleness(requests), 99, 100
         ),
         "Batch to commit: p50; p99, s": compute_percentiles(commit_seconds, 50, 99),
         "Longest gap, s": max(gaps, default=math.nan),
+    }
+
+
+def describe_checkpoint_timeline(recording: Recording, phase: Phase) -> Iterator[Row]:
+    """Yield the p99 in milliseconds of each second after the checkpoints of `phase`."""
+    requests = recording.select_requests(phase.started_at, phase.ended_at)
+    seconds = np.floor(_compute_checkpoint_ages(recording, requests))
+    yield {
+        f"{second} s": compute_percentiles(1000 * requests["latency"][seconds == second], 99)[0]
+        for second in range(_TIMELINE_SECONDS)
     }
 
 
@@ -81,10 +97,11 @@ def describe_request_time(recording: Recording, phase: Phase) -> Iterator[Row]:
             "For threads, locks or the daemon": blocked - miss_wait - advance,
         }
         panels = [panel.name for panel in FleetWorkload.panels]
+        checkpoint_ages = _compute_checkpoint_ages(recording, group)
         yield {
             "Requests": name,
             **{activity: 1000 * float(np.mean(values)) for activity, values in times.items()},
-            "After a checkpoint, %": 100 * np.mean(_is_after_checkpoint(recording, group)),
+            "After a checkpoint, %": 100 * np.mean(checkpoint_ages < _CHECKPOINT_SECONDS),
             "Panels": _describe_most_frequent(group["panel_index"], panels),
             "Machines": _describe_most_frequent(group["machine_index"], recording.reader_machines),
         }
@@ -140,12 +157,13 @@ def _get_p99_limit(phase: Phase) -> float:
     return _FAULT_P99_LIMIT_SECONDS if phase.is_fault else P99_LIMIT_SECONDS
 
 
-def _is_after_checkpoint(recording: Recording, requests: Requests) -> Array:
+def _compute_checkpoint_ages(recording: Recording, requests: Requests) -> Array:
+    """Return each request's seconds since the last commit that started a checkpoint."""
     pairs = itertools.pairwise(recording.commits)
     times = [-np.inf, *(a["ended_at"] for a, b in pairs if b["wal_bytes"] <= a["wal_bytes"])]
     previous = np.array(times)[np.searchsorted(times, requests["arrival"]) - 1]
-    is_after: Array = requests["arrival"] - previous < 1 + _CHECKPOINT_SECONDS
-    return is_after
+    ages: Array = requests["arrival"] - previous
+    return ages
 
 
 def _describe_most_frequent(indexes: Array, names: list[str]) -> str:
