@@ -7,13 +7,16 @@ converted, but its unit was in no column. Both had committed.
 
 **Cause:** [a conversion conflicted](table-rebuild-loses-commit.md) only if the transaction had copied values out of the table, or had added a column.
 
-**Fix:** it also conflicts if the transaction has read the table, and has inserted rows into it, or has updated another column before the
-conversion. That is decided from the transaction's changes, so it covers prepared statements, and values that have passed through the client.
+**First fix:** it also conflicted if the transaction had inserted rows into the table, or had updated another column before the conversion. A second tester still lost the value
+with an `UPDATE` that matched no row of its snapshot, and with a client that wrote the values back after the conversion. Neither leaves a change before the conversion.
 
-**Cost:** the rule does not know which columns were read. An unrelated `UPDATE` of another column before an `ALTER TYPE` now also conflicts
-with a concurrent commit. An in-place `UPDATE` of the converted column does not, unless that is nested, or keeps its type.
+**Wrong guess:** that a list of the ways to copy a value can be complete. A client can store what it has read anywhere, even after the commit.
 
-**Open:** the value is still lost if the copying `UPDATE` matches no row of its snapshot, or if the client writes the values back after the
-conversion. Neither leaves a change before the conversion. `test_conversion_keeps_the_unit_of_a_concurrent_row` is the expected failure.
+**Fix:** the rule now asks only whether the conversion can lose something. It conflicts with a commit that the transaction cannot see if the transaction has read the table before it,
+unless it is a plain cast that keeps each value or fails: between integers, to a wider decimal or float, from a date to a timestamp, or of a scalar to text. The lists of copies and of writes are gone.
+A conversion to a struct, which was exempt because it adds fields, now counts too.
 
-**Test:** `test_migration_conflicts_with_a_commit_that_its_copy_lacks` and the next in `tests/extension/test_transaction_conflicts.py`.
+**Cost:** a transaction that reads or updates a table, and then converts one of its columns with `USING` or a lossy cast, must be repeated if another has changed that table since its start.
+Under steady ingest into that table, it needs a pause of the ingest, or the cleanup inside the `USING`. A lossless cast, and a conversion before all reads, now never conflict.
+
+**Test:** `test_lossy_conversion_after_a_read_conflicts_with_a_concurrent_row` and the next in `tests/extension/test_transaction_conflicts.py`.

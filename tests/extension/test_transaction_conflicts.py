@@ -145,6 +145,59 @@ def test_conversion_that_copies_no_value_includes_a_concurrent_row(writer):
     assert run_statement(writer, "SELECT amount FROM items WHERE id < 0") == [("1",), ("7",)]
 
 
+@pytest.mark.parametrize(
+    "migration",
+    [
+        f"UPDATE items SET id = amount WHERE amount > 0; {ERASE_AMOUNTS}",
+        f"FROM items; {ERASE_AMOUNTS}; UPDATE items SET id = 0 WHERE id = 1",
+        f"EXECUTE read_amounts; {ERASE_AMOUNTS}",
+        f"FROM items; ALTER TABLE items ALTER amount TYPE BIGINT; {ERASE_AMOUNTS}",
+        "FROM items; ALTER TABLE items ALTER amount TYPE STRUCT(a BOOL) USING {'a': amount}",
+        "FROM items; ALTER TABLE items ALTER amount TYPE BIGINT USING amount::BOOL",
+        "FROM items; ALTER TABLE items ALTER amount TYPE BIGINT USING id",
+        "FROM items; ALTER TABLE items ALTER amount TYPE TINYINT USING TRY_CAST(amount AS TINYINT)",
+        "FROM items; ALTER TABLE items ALTER amount TYPE FLOAT",
+    ],
+    ids=[
+        "no_matching_row",
+        "written_back",
+        "prepared_read",
+        "second_conversion",
+        "struct",
+        "other_cast",
+        "other_column",
+        "try_cast",
+        "rounding_cast",
+    ],
+)
+def test_lossy_conversion_after_a_read_conflicts_with_a_concurrent_row(writer, migration):
+    cursor = writer.cursor()
+    run_statement(cursor, "USE db; PREPARE read_amounts AS FROM items WHERE amount > 0")
+    run_statement(cursor, "BEGIN; SELECT pailfs_version('db')")
+    run_statement(writer, "INSERT INTO items VALUES (-1, 16_777_217, [])")
+    with pytest.raises(duckdb.TransactionException, match='changed rows of table "items"'):
+        run_statement(cursor, f"{migration}; COMMIT")
+    assert run_statement(writer, "FROM items WHERE id < 0") == [(-1, 16_777_217, [])]
+
+
+@pytest.mark.parametrize(
+    "migration",
+    [
+        *(
+            f"FROM items; ALTER TABLE items ALTER amount TYPE {target}"
+            for target in ("BIGINT", "TINYINT", "DOUBLE", "DECIMAL(9, 2)", "BIGINT USING amount")
+        ),
+        "ALTER TABLE items ALTER amount TYPE USING amount % 10; FROM items",
+    ],
+)
+def test_conversion_that_is_lossless_or_precedes_all_reads_does_not_conflict(writer, migration):
+    cursor = writer.cursor()
+    run_statement(cursor, "USE db; BEGIN; SELECT pailfs_version('db')")
+    run_statement(writer, "INSERT INTO items VALUES (-1, 7, [])")
+    run_statement(cursor, f"{migration}; COMMIT")
+    assert run_statement(writer, "FROM items WHERE id < 0") == [(-1, 7, [])]
+
+
 def test_copy_through_a_variable_counts_as_a_copy(writer):
     run_statement(writer, "CREATE TABLE archive (amounts BIGINT[])")
     cursor = begin_transaction(writer)

@@ -11,31 +11,6 @@ from known_issues.symptoms import KNOWN_ISSUE, report_matching_error, report_sym
 
 pytestmark = KNOWN_ISSUE
 
-CONVERT = "ALTER TABLE items ALTER weight TYPE INT USING split_part(weight, ' ', 1)::INT"
-
-
-@pytest.mark.parametrize(
-    "migration",
-    [
-        f"UPDATE items SET unit = split_part(weight, ' ', 2) WHERE weight != '5 kg'; {CONVERT}",
-        f"{CONVERT}; UPDATE items SET unit = 'kg' WHERE id = 1",
-    ],
-    ids=["no_matching_row", "written_back"],
-)
-def test_conversion_keeps_the_unit_of_a_concurrent_row(attach, migration):
-    writer = attach("writer", writer=True).execute("""
-        CREATE TABLE items (id INT, weight TEXT, unit TEXT);
-        INSERT INTO items VALUES (1, '5 kg', NULL)
-    """)
-    cursor = writer.cursor()
-    fetch_row(cursor, "USE db; BEGIN; FROM items")
-    writer.execute("INSERT INTO items VALUES (2, '7 lb', NULL)")
-    with suppress(duckdb.TransactionException):
-        cursor.execute(f"{migration}; COMMIT")
-    row = fetch_row(writer, "FROM items WHERE id = 2")
-    report_symptom_if(row == (2, 7, None), "the concurrent row has lost its unit")
-    assert "lb" in str(row)
-
 
 @pytest.mark.parametrize(
     "change", ["CREATE MACRO db.abs(value) AS value + 7", "CREATE SCHEMA db.other"]

@@ -155,7 +155,6 @@ void RegisterScanOptimizer(DatabaseInstance &instance) {
 			PreventMergesOfSelfJoins(*statement.plan);
 			HideWrongRowCounts(*statement.plan);
 			PrepareScans(input.context, *statement.plan);
-			RecordTableCopies(input.context, *statement.plan);
 			if (!Settings::Get<EnableOptimizerSetting>(input.context)) {
 				PreventRecursiveMergeJoins(*statement.plan);
 				PreventClusteredUpdates(*statement.plan);

@@ -1,5 +1,7 @@
 #include "common/undo_entries.hpp"
 
+#include "duckdb/common/serializer/binary_deserializer.hpp"
+#include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "private_members.hpp"
 
@@ -24,6 +26,14 @@ void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(C
 			callback(*Load<CatalogEntry *>(payload), payload + sizeof(CatalogEntry *));
 		}
 	});
+}
+
+unique_ptr<ParseInfo> DeserializeAlterInfo(data_ptr_t extra_data) {
+	MemoryStream stream(extra_data + sizeof(idx_t), Load<idx_t>(extra_data));
+	BinaryDeserializer deserializer(stream);
+	deserializer.Begin();
+	deserializer.ReadProperty<string>(100, "column_name");
+	return deserializer.ReadProperty<unique_ptr<ParseInfo>>(101, "alter_info");
 }
 
 vector<reference<DuckTableEntry>> ListChangedTables(DuckTransaction &transaction) {

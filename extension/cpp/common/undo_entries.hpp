@@ -14,6 +14,9 @@ void ScanUndoEntries(DuckTransaction &transaction, const std::function<void(Undo
 // Calls `callback` with the replaced entry and the extra data of each catalog change, in order.
 void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(CatalogEntry &, data_ptr_t)> &callback);
 
+// Returns the ALTER in the `extra_data` of a change whose old and new entry are both tables.
+unique_ptr<ParseInfo> DeserializeAlterInfo(data_ptr_t extra_data);
+
 // Returns each version of a table that `transaction` has created, by a CREATE or an ALTER.
 vector<reference<DuckTableEntry>> ListChangedTables(DuckTransaction &transaction);
 

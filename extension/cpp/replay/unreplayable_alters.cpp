@@ -3,8 +3,6 @@
 #include "common/undo_entries.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/common/file_system.hpp"
-#include "duckdb/common/serializer/binary_deserializer.hpp"
-#include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/parser/expression/cast_expression.hpp"
 #include "duckdb/parser/expression/columnref_expression.hpp"
@@ -15,14 +13,6 @@
 
 namespace pailfs {
 namespace {
-
-unique_ptr<ParseInfo> DeserializeAlterInfo(data_ptr_t extra_data) {
-	MemoryStream stream(extra_data + sizeof(idx_t), Load<idx_t>(extra_data));
-	BinaryDeserializer deserializer(stream);
-	deserializer.Begin();
-	deserializer.ReadProperty<string>(100, "column_name");
-	return deserializer.ReadProperty<unique_ptr<ParseInfo>>(101, "alter_info");
-}
 
 // A VARIANT can contain any type.
 bool HasTimeZone(const LogicalType &type) {

@@ -2,7 +2,10 @@
 
 #include "common/undo_entries.hpp"
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/parser/expression/cast_expression.hpp"
+#include "duckdb/parser/expression/columnref_expression.hpp"
 #include "duckdb/parser/expression/function_expression.hpp"
+#include "duckdb/parser/parsed_data/alter_table_info.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
@@ -26,58 +29,51 @@ idx_t CountColumnsAndFields(DuckTableEntry &table) {
 	return field_count;
 }
 
-bool HasAddedTableOrColumn(DuckTransaction &transaction) {
-	auto tables = ListChangedTables(transaction);
-	return std::any_of(tables.begin(), tables.end(), [](DuckTableEntry &table) {
-		return table.Child().type != CatalogType::TABLE_ENTRY ||
-		       CountColumnsAndFields(table) > CountColumnsAndFields(table.Child().Cast<DuckTableEntry>());
-	});
-}
-
 uint64_t GetTableId(DataTable &table) {
 	return CastPointerToValue(table.GetDataTableInfo().get());
 }
 
-// Returns whether `transaction` has stored values in `table` that its conversion to `new_table` does not replace: in
-// new rows, or earlier in another column or field.
-bool HasWrittenBesideConversion(DuckTransaction &transaction, DuckTableEntry &table, DuckTableEntry &new_table) {
-	auto &storage = table.GetStorage();
-	auto local_tables = GetLocalTables(transaction.GetLocalStorage()).GetEntries();
-	bool has_written = std::any_of(local_tables.begin(), local_tables.end(), [&](auto &local_table) {
-		return GetTableId(local_table->table_ref) == GetTableId(storage) &&
-		       local_table->GetCollection().GetTotalRows() > 0;
-	});
-	auto old_types = storage.GetTypes();
-	auto new_types = new_table.GetStorage().GetTypes();
-	bool is_converted = false;
-	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
-		is_converted |= type == UndoFlags::CATALOG_ENTRY && Load<CatalogEntry *>(payload) == &table;
-		if (type != UndoFlags::UPDATE_TUPLE || is_converted) {
-			return;
-		}
-		auto &update = *reinterpret_cast<UpdateInfo *>(payload);
-		if (GetTableId(update.table->GetStorage()) == GetTableId(storage)) {
-			auto index = update.column_index;
-			has_written |=
-			    index >= old_types.size() || old_types[index] == new_types[index] || old_types[index].IsNested();
-		}
-	});
-	return has_written;
+// Returns whether a cast from `source` to `target` either fails or keeps the whole value.
+bool IsLosslessCast(const LogicalType &source, const LogicalType &target) {
+	auto is_decimal = source.id() == LogicalTypeId::DECIMAL;
+	switch (target.id()) {
+	case LogicalTypeId::VARCHAR:
+		// The text of a variant or a union omits its type.
+		return !source.IsNested();
+	case LogicalTypeId::DECIMAL:
+		return source.IsIntegral() || (is_decimal && DecimalType::GetScale(source) <= DecimalType::GetScale(target));
+	case LogicalTypeId::DOUBLE:
+		return source.id() == LogicalTypeId::FLOAT ||
+		       (source.IsIntegral() && GetTypeIdSize(source.InternalType()) <= sizeof(int32_t));
+	case LogicalTypeId::TIMESTAMP:
+		return source.id() == LogicalTypeId::DATE;
+	default:
+		return source.IsIntegral() && target.IsIntegral();
+	}
 }
 
-// Returns whether the change of `table` drops or renames it, or drops a column or a field. A change of a column's type
-// also converts the rows that `transaction` cannot see, so it counts only if the old values can have a new copy.
-bool IsReplaced(DuckTransaction &transaction, DuckTableEntry &table) {
-	if (table.Parent().type != CatalogType::TABLE_ENTRY) {
+// Returns whether the change of `table`, with the undo entry's `extra_data`, is a conversion that can drop a part of a
+// value.
+bool IsLossyConversion(DuckTableEntry &table, data_ptr_t extra_data) {
+	auto info = DeserializeAlterInfo(extra_data);
+	if (info->Cast<AlterInfo>().type != AlterType::ALTER_TABLE ||
+	    info->Cast<AlterTableInfo>().alter_table_type != AlterTableType::ALTER_COLUMN_TYPE) {
+		return false;
+	}
+	auto &change = info->Cast<ChangeColumnTypeInfo>();
+	auto &name = change.column_path[0];
+	auto &type = table.Parent().Cast<DuckTableEntry>().GetColumn(name).Type();
+	if (type.HasAlias() || !IsLosslessCast(table.GetColumn(name).Type(), type)) {
 		return true;
 	}
-	auto &new_table = table.Parent().Cast<DuckTableEntry>();
-	if (CountColumnsAndFields(new_table) != CountColumnsAndFields(table)) {
-		return CountColumnsAndFields(new_table) < CountColumnsAndFields(table);
-	}
-	return new_table.GetStorage().GetRowGroupCollection() != table.GetStorage().GetRowGroupCollection() &&
-	       (HasAddedTableOrColumn(transaction) || HasCopiedTable(*transaction.context.lock(), table.GetStorage()) ||
-	        HasWrittenBesideConversion(transaction, table, new_table));
+	ColumnRefExpression column(name);
+	return !change.expression->Equals(column) && !change.expression->Equals(CastExpression(type, column.Copy()));
+}
+
+// Returns whether the change of `table` drops or renames it, or drops a column or a field.
+bool IsReplaced(DuckTableEntry &table) {
+	return table.Parent().type != CatalogType::TABLE_ENTRY ||
+	       CountColumnsAndFields(table.Parent().Cast<DuckTableEntry>()) < CountColumnsAndFields(table);
 }
 
 // VisibilityBound offers only comparisons.
@@ -161,14 +157,23 @@ void CheckDroppedData(DuckTransaction &transaction, const rust::Vec<uint64_t> &c
 	if (changed_tables.empty()) {
 		return;
 	}
-	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
+	auto context = transaction.context.lock();
+	// The tables that were scanned before the current change. A later scan sees only converted values.
+	unordered_set<uint64_t> scanned_table_ids;
+	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t extra_data) {
 		if (old_entry.type != CatalogType::TABLE_ENTRY) {
 			return;
 		}
-		auto &table = old_entry.Cast<DuckTableEntry>().GetStorage();
-		if (std::count(changed_tables.begin(), changed_tables.end(), GetTableId(table)) > 0 &&
-		    IsReplaced(transaction, old_entry.Cast<DuckTableEntry>()) &&
-		    HasScannedTable(*transaction.context.lock(), table)) {
+		auto &table = old_entry.Cast<DuckTableEntry>();
+		auto table_id = GetTableId(table.GetStorage());
+		if (std::count(changed_tables.begin(), changed_tables.end(), table_id) == 0) {
+			return;
+		}
+		if (HasScannedVersion(*context, table.GetStorage())) {
+			scanned_table_ids.insert(table_id);
+		}
+		if (IsReplaced(table) ? HasScannedTable(*context, table.GetStorage())
+		                      : scanned_table_ids.count(table_id) > 0 && IsLossyConversion(table, extra_data)) {
 			throw TransactionException(
 			    "pailfs: conflict on migration: another transaction has changed rows of table %s since "
 			    "this one began, and one of the changes would be lost; repeat this transaction",

@@ -4,7 +4,7 @@
 // validity. An update would be lost beside an update to NULL, or beside a delete that moves or replaces its row.
 //
 // A transaction that reads a table, and drops or replaces it or a column, would likewise lose the commits that it
-// cannot see.
+// cannot see. So would one that then converts a column, since it can have stored elsewhere what the conversion drops.
 //
 // Reproduction: journal/duckdb-faults/table_rebuild_loses_concurrent_row.py
 // Reproduction: journal/duckdb-faults/overlapping_updates_lose_one.py

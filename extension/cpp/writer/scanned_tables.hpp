@@ -10,11 +10,9 @@ namespace pailfs {
 
 void RecordTableScan(ClientContext &context, DataTable &table);
 
-// Records the tables whose values the bound statement `plan` can store in another table, a variable or a file.
-void RecordTableCopies(ClientContext &context, LogicalOperator &plan);
-
-// Returns whether the last transaction of `context` has bound such a statement for any version of `table`.
-bool HasCopiedTable(ClientContext &context, DataTable &table);
+// Returns whether the last transaction of `context` has scanned this version of the table. A conversion creates the
+// next.
+bool HasScannedVersion(ClientContext &context, DataTable &table);
 
 // Returns whether the last transaction of `context` has scanned any version of `table`.
 bool HasScannedTable(ClientContext &context, DataTable &table);
