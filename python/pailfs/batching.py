@@ -61,11 +61,18 @@ _HIDDEN_EXPRESSIONS_QUERY = """
     UNION ALL SELECT NULL FROM duckdb_types(), (FROM expressions UNION ALL SELECT {rest})
         WHERE database_name = 'temp' AND NOT internal AND contains(lower(text), lower(type_name))
     UNION ALL SELECT NULL FROM duckdb_triggers()"""
-# A macro, which can be temporary and can hide a built-in function, has no stability.
+# A macro, which can be temporary and can hide a built-in function, has no stability. Syntax such as
+# `current_user`, `[]` or an operator calls one that has a built-in function's name, or a symbol.
 _UNSTABLE_FUNCTIONS_QUERY = """
-    SELECT 1 FROM duckdb_functions()
-    WHERE lower(function_name) IN ({names}) AND stability IS DISTINCT FROM 'CONSISTENT'
-        AND function_type IN ('scalar', 'macro')"""
+    SELECT 1 FROM duckdb_functions() WHERE function_type IN ('scalar', 'macro')
+    GROUP BY lower(function_name)
+    HAVING bool_or(lower(function_name) IN [{names}] AND stability IS DISTINCT FROM 'CONSISTENT')
+        OR bool_or(function_type = 'macro' AND NOT internal)
+            AND bool_or(internal OR NOT regexp_matches(function_name, '[\\pL\\pN]'))"""
+# The rest of an INSERT whose syntax calls no function.
+_PLAIN_VALUES_PATTERN = re.compile(
+    r"\s*(?:\([^()]*\)\s*)?values\s*\((?:[\s,?]|\$\w++)*\)[\s;]*", re.IGNORECASE
+)
 # `schema` follows from `search_path`.
 _SETTINGS_QUERY = "SELECT name, value FROM duckdb_settings() WHERE name != 'schema'"
 # DuckDB rounds a size when it shows it, so its copy can be slightly smaller. No size changes a row.
@@ -90,6 +97,8 @@ def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) 
         )
     ).fetchall()
     expressions = [text for (text,) in rows]
+    if not expressions and _PLAIN_VALUES_PATTERN.fullmatch(match["rest"]):
+        return True
     return None not in expressions and _are_deterministic(connection, expressions)
 
 
@@ -119,13 +128,13 @@ def _unquote_name(name: str) -> str:
 
 
 def _are_deterministic(connection: duckdb.DuckDBPyConnection, expressions: list[str]) -> bool:
-    """Returns whether the values of a table's `expressions` depend only on the row and settings."""
+    """Returns whether operators and a table's `expressions` depend only on the row and settings."""
     text = " ".join(map(_remove_literals, filter(_has_expression, expressions)))
     if _CLOCK_FUNCTION_PATTERN.search(text):
         return False
     names = {quote_string(_unquote_name(name).lower()) for name in _CALL_PATTERN.findall(text)}
     query = _UNSTABLE_FUNCTIONS_QUERY.format(names=", ".join(names))
-    return not names or not connection.sql(query).fetchall()
+    return not connection.sql(query).fetchall()
 
 
 def _remove_literals(text: str) -> str:

@@ -105,6 +105,27 @@ def run_case(connection, setup, query, parameters, probe):
             [(1,), (2,)],
             "DROP TABLE temp.t$1; FROM t$1",
         ),
+        (
+            "CREATE TABLE t (id INT, author TEXT DEFAULT current_user);"
+            "CREATE TEMP MACRO current_user() AS 'alice'",
+            "INSERT INTO t (id) VALUES (?)",
+            [(1,), (2,)],
+            "FROM t",
+        ),
+        *(
+            (
+                f"CREATE TABLE t (value TEXT); SET VARIABLE tag = 'a'; CREATE {macro}",
+                f"INSERT INTO t VALUES ({value})",
+                [("1",), ("2",)],
+                "FROM t",
+            )
+            for macro, value in [
+                ("TEMP MACRO \"||\"(a, b) AS 'macro'", "? || '!'"),
+                ("TEMP MACRO \"~~\"(a, b) AS 'macro'", "? LIKE '1'"),
+                ("MACRO \"||\"(a, b) AS getvariable('tag')", "? || '!'"),
+                ("MACRO \"<~>\"(a, b) AS getvariable('tag')", "? <~> '!'"),
+            ]
+        ),
     ],
     ids=[
         "plain",
@@ -124,6 +145,11 @@ def run_case(connection, setup, query, parameters, probe):
         "check with a temporary macro",
         "check with a stored macro",
         "name with a dollar sign",
+        "temporary macro without parentheses",
+        "temporary operator",
+        "temporary operator of a keyword",
+        "stored operator",
+        "new operator",
     ],
 )
 def test_outcome_is_that_of_a_local_database(open_writer, setup, query, parameters, probe):
@@ -184,6 +210,7 @@ def test_failed_batch_rolls_back_no_statement_of_another_thread(open_writer):
             "(id INT, name TEXT); CREATE SCHEMA s; CREATE TABLE s.t (day DATE DEFAULT today())",
             "VALUES (?, ?)",
         ),
+        ("(id INT, name TEXT); CREATE TEMP MACRO get_id() AS 1", "VALUES (? + 1, ?)"),
         ("(id INT, name TEXT); USE main; SET SESSION integer_division = true", "VALUES (?, ?)"),
     ],
 )

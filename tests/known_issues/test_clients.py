@@ -6,18 +6,9 @@ import pytest
 
 from extension.attachments import fetch_row
 from extension.test_host_statements import install_config  # noqa: F401
-from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
+from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 
 pytestmark = KNOWN_ISSUE
-
-
-def test_executemany_uses_a_temporary_macro_without_parentheses(open_writer):
-    writer = open_writer()
-    writer.execute("CREATE TABLE events (id INT, author TEXT DEFAULT current_user)")
-    writer.execute("CREATE TEMPORARY MACRO current_user() AS 'alice'")
-    writer.executemany("INSERT INTO events (id) VALUES (?)", [[1], [2]])
-    authors = writer.execute("SELECT DISTINCT author FROM events").fetchall()
-    check_result(authors, expected=[("alice",)], symptom=[("duckdb",)])
 
 
 @pytest.mark.filterwarnings("ignore:pandas only supports SQLAlchemy")
