@@ -1,4 +1,4 @@
-# An Azure identity overrides the signature of a connection string (open)
+# An Azure identity overrode the signature of a connection string
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,9 @@
 
 **Cause.** `connect_container` adds the string's fields to `MicrosoftAzureBuilder::from_env()`, which prefers any key or identity to a signature.
 
-**Fix.** No fix was attempted.
+**Fix.** `choose_credential_type` selects the connection string's key or signature, and otherwise prefers `AZURE_STORAGE_SAS_TOKEN` to an identity. The same mistake let
+`AZURE_STORAGE_KEY` override the string's signature, `AZURE_STORAGE_TOKEN` its key, and `AZURE_STORAGE_SAS_TOKEN` the token in its `BlobEndpoint`. An explicit `AZURE_CREDENTIAL_TYPE` still decides.
 
-**Test.** `test_signature_of_a_connection_string_overrides_an_azure_identity` is the expected failure.
+**Cost.** A process that has both a signature and an identity now uses the signature.
+
+**Test.** `test_azure_storage_credential_precedes_an_identity` in `tests/e2e/test_key_sources.py`.

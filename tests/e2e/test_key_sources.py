@@ -1,6 +1,7 @@
 """A daemon serves only processes that would reload their keys from where it does."""
 
 import json
+import re
 import shlex
 import sys
 
@@ -127,8 +128,39 @@ def test_azure_token_is_sent_and_never_quoted(monkeypatch, fields):
         monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", fields)
         assert "does not exist" in run_expecting_error("status", "az://container/db")
         paths = [request.path for request in server.requests]
-        assert "/account/container/db/manifest?sv=1&sig=secret-4711" in paths
+        # The command ends at the first reply, which is that of a listing or of the manifest.
+        pattern = r"/account/container(/db/[\w/-]+\?|\?restype=.*&)sv=1&sig=secret-4711"
+        assert {bool(re.fullmatch(pattern, path)) for path in paths} == {True}
     for text in (fields, fields.replace("/account?", "/account#")):
         text = text.replace(server.endpoint, "http://127.0.0.1:0")
         monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
         assert "4711" not in run_expecting_error("status", "az://container/db")
+
+
+@pytest.mark.parametrize(
+    ("fields", "variables", "expected"),
+    [
+        (";SharedAccessSignature=sig=field", {}, "sig=field"),
+        (";SharedAccessSignature=sig=field", {"AZURE_STORAGE_KEY": "a2V5"}, "sig=field"),
+        ("?sig=field", {"AZURE_STORAGE_SAS_TOKEN": "sig=variable"}, "sig=field"),
+        (";AccountKey=a2V5", {"AZURE_STORAGE_TOKEN": "variable"}, "SharedKey"),
+        ("", {"AZURE_STORAGE_SAS_TOKEN": "sig=variable"}, "sig=variable"),
+        ("", {"AZURE_STORAGE_SAS_TOKEN": ""}, "Bearer identity"),
+        ("?sig=field", {"AZURE_CREDENTIAL_TYPE": "client_secret"}, "Bearer identity"),
+    ],
+)
+def test_azure_storage_credential_precedes_an_identity(monkeypatch, fields, variables, expected):
+    token = json.dumps({"access_token": "identity", "token_type": "Bearer", "expires_in": 3600})
+    with (
+        MockServer(lambda _: (200, {}, token)) as token_service,
+        MockServer(lambda _: build_s3_error(404, "BlobNotFound")) as server,
+    ):
+        fields = f"AccountName=account;BlobEndpoint={server.endpoint}/account{fields}"
+        monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", fields)
+        monkeypatch.setenv("AZURE_AUTHORITY_HOST", token_service.endpoint)
+        identity = dict.fromkeys(["AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"], "x")
+        for name, value in (identity | variables).items():
+            monkeypatch.setenv(name, value)
+        assert "does not exist" in run_expecting_error("status", "az://container/db")
+    request = server.requests[0]
+    assert expected in request.headers.get("authorization", request.path)

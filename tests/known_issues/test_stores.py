@@ -1,19 +1,16 @@
 """Open bugs that depend on the kind of store, or on the source of its credentials."""
 
 import json
-import re
 import signal
-from dataclasses import replace
 
 import pytest
 
-from e2e.commands import generate_database_bytes, run_expecting_error, run_successfully
+from e2e.commands import generate_database_bytes, run_successfully
 from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
 from e2e.test_secrets import S3_NAMES, connection, secret_directory, store_secret  # noqa: F401
 from known_issues.symptoms import KNOWN_ISSUE, report_matching_error, report_symptom_if
-from testkit.aws_mocks import MockServer, TokenService, build_s3_error, forward_request
+from testkit.aws_mocks import MockServer, TokenService
 from testkit.mount import run_pailfs
-from testkit.other_stores import BUCKET, run_azurite
 from testkit.store import Store
 
 # ruff: noqa: F811
@@ -24,7 +21,6 @@ FATAL_FSYNC_SOURCE = """#include <signal.h>
         struct stat status;
         if (fstat(descriptor, &status) == 0 && status.st_size > 500000) raise(SIGKILL);
         return syscall(SYS_fsync, descriptor); }"""
-CHECKSUM_HEADERS = {"content-md5", "x-ms-content-crc64"}
 
 
 @pytest.fixture
@@ -48,46 +44,6 @@ def test_delete_removes_the_upload_of_a_killed_process_from_a_directory(
     paths = [path for path in volume.rglob("*") if path.is_file() and sample in path.read_bytes()]
     report_symptom_if(any(".pailfs-staging" in path.parts for path in paths), f"data is in {paths}")
     assert not paths
-
-
-@pytest.mark.requires("azurite-blob")
-def test_upload_to_azure_survives_a_flipped_bit(source_path, monkeypatch, tmp_path):
-    """An upload with a checksum passes unchanged, as it would after a refusal and a retry."""
-    url = f"az://{BUCKET}/volume"
-
-    def forward_with_flipped_bit(request):
-        if len(request.body) > 500_000 and not CHECKSUM_HEADERS & request.headers.keys():
-            body = bytearray(request.body)
-            body[100_000] ^= 1
-            request = replace(request, body=bytes(body))
-        return forward_request(request, endpoint)
-
-    with run_azurite(tmp_path) as environment, MockServer(forward_with_flipped_bit) as proxy:
-        [(name, value)] = environment.items()
-        [endpoint] = re.findall(r"http://[^/]+", value)
-        monkeypatch.setenv(name, value.replace(endpoint, proxy.endpoint))
-        run_successfully("import", source_path, url)
-        result = run_pailfs("verify", url)
-    report_symptom_if(result.returncode == 1 and "logs/" in result.stdout, result.stdout)
-    assert result.returncode == 0, result.stderr
-
-
-def test_signature_of_a_connection_string_overrides_an_azure_identity(monkeypatch):
-    token = json.dumps({"access_token": "token", "token_type": "Bearer", "expires_in": 3600})
-    with (
-        MockServer(lambda _: (200, {}, token)) as token_service,
-        MockServer(lambda _: build_s3_error(404, "BlobNotFound")) as server,
-    ):
-        fields = f"BlobEndpoint={server.endpoint}/account;SharedAccessSignature=sig=signature"
-        monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", fields)
-        monkeypatch.setenv("AZURE_AUTHORITY_HOST", token_service.endpoint)
-        for name in ("AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"):
-            monkeypatch.setenv(name, "dummy")
-        assert "does not exist" in run_expecting_error("status", "az://container/db")
-    request = server.requests[0]
-    has_token = request.headers.get("authorization") == "Bearer token"
-    report_symptom_if(has_token, "the request has the identity's token")
-    assert "sig=signature" in request.path
 
 
 def test_expired_keys_of_a_credential_chain_secret_are_renewed(

@@ -69,6 +69,7 @@ impl SnapshotName {
 impl Volume {
     /// Names the newest version, and returns the version of its last sync.
     pub async fn create_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Version> {
+        self.check_name_is_kept(name)?;
         let open = Reader::open_if(self, |manifest| manifest.check_features(FeatureRole::Writer));
         let (reader, object) = join(open, self.store.get(&name.format_key())).await;
         let reader = reader?;
@@ -97,6 +98,18 @@ impl Volume {
         join3(reader.close(), confirm, self.update_snapshot_summary()).await.1
     }
 
+    /// Fails if the store would select the record of another name for `name`.
+    fn check_name_is_kept(&self, name: &SnapshotName) -> Result<()> {
+        if self.store.get_url().is_ok_and(|url| url.is_key_renamed(&name.format_key())) {
+            return Err(Error::InvalidArgument(format!(
+                "invalid snapshot name {:?}: Azure removes a final '.', and reads a backslash as \
+                 '/', so the name would select another snapshot",
+                name.0
+            )));
+        }
+        Ok(())
+    }
+
     /// Fails if a collector would not find the record of `name`.
     async fn check_listed(&self, name: &SnapshotName) -> Result<()> {
         let key = name.format_key();
@@ -123,6 +136,7 @@ impl Volume {
 
     /// Deletes a named snapshot, even an unconfirmed or damaged one.
     pub async fn delete_named_snapshot(&self, name: &SnapshotName) -> Result<()> {
+        self.check_name_is_kept(name)?;
         let (manifest, object) =
             join(self.read_manifest(), self.store.get(&name.format_key())).await;
         manifest?.0.check_features(FeatureRole::Writer)?;
@@ -140,6 +154,7 @@ impl Volume {
         &self,
         name: &SnapshotName,
     ) -> Result<Option<StoredManifest>> {
+        self.check_name_is_kept(name)?;
         let key = name.format_key();
         let Some(object) = self.store.get(&key).await? else { return Ok(None) };
         Ok(match NamedSnapshotRecord::decode(&key, &object.body)?.state {

@@ -6,6 +6,7 @@
 mod adaptive_limit;
 mod attempt;
 mod azure;
+mod azure_checksums;
 mod azure_credentials;
 mod azure_listing;
 mod backend;

@@ -84,6 +84,11 @@ pub fn is_renamed_by_azure(key: &str) -> bool {
 }
 
 impl VolumeUrl {
+    /// Whether the store keeps the object `key` of this volume under another name.
+    pub fn is_key_renamed(&self, key: &str) -> bool {
+        self.scheme == Scheme::Azure && is_renamed_by_azure(key)
+    }
+
     /// Returns the prefixes that contain this one, the longest first.
     pub fn list_ancestors(&self) -> impl Iterator<Item = Self> {
         std::iter::successors(self.get_parent(), Self::get_parent)

@@ -194,7 +194,7 @@ pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &st
         }
         (200 | 404 | 408 | 500.., _)
         | (_, "RequestTimeout" | "IncompleteBody" | "ClientDisconnect")
-        | (_, "BadDigest" | "CrcMismatch" | "XAmzContentSHA256Mismatch") => {
+        | (_, "BadDigest" | "CrcMismatch" | "Md5Mismatch" | "XAmzContentSHA256Mismatch") => {
             StoreError::Unreachable(describe_reply(kind))
         }
         _ => refuse(None, "the store rejected a request"),
