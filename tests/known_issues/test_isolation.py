@@ -76,26 +76,3 @@ def test_fenced_default_database_does_not_fail_a_method_call_on_another_volume(
     assert fetch_row(writer, "SELECT upper(name) FROM other.users") == ("A",)
     with report_matching_error("writer fenced"):
         assert fetch_row(writer, "SELECT name.upper() FROM other.users") == ("A",)
-
-
-def load_hashes(connection, seed, row_count):
-    query = f"SELECT hash(range, '{seed}') FROM range({row_count})"
-    connection.execute(f"CREATE TABLE db.items AS {query}")
-
-
-def test_two_blocked_loads_leave_upload_memory_to_a_third_volume(store, attach, pool):
-    """The budget for uploads is 24 MiB, and a second volume can exceed it by 6 MiB."""
-    options = {"writer": True, "mount_options": ["--memory-limit=64MiB", "--cache-size=0"]}
-
-    def block_load(name, row_count, min_unsynced_mib):
-        writer = attach("writer", url=store.get_url(name), **options)
-        store.add_rule("pause", method="PUT", key_contains=f"{name}/logs/")
-        pool.submit(load_hashes, writer.cursor(), name, row_count)
-        wait_until(lambda: get_status(writer)["daemon"]["unsynced_bytes"] >= min_unsynced_mib << 20)
-
-    healthy_writer = attach("writer", url=store.get_url("healthy"), **options)
-    block_load("first", row_count=5_000_000, min_unsynced_mib=23)
-    block_load("second", row_count=2_000_000, min_unsynced_mib=5)
-    load_hashes(healthy_writer, "healthy", row_count=2_000_000)
-    object_count = len(store.list_objects("healthy/logs/"))
-    report_symptom_if(object_count > 24, f"a load of 16 MB has made {object_count} uploads")

@@ -2,7 +2,8 @@
 //!
 //! A volume may take bytes if one of these holds:
 //! - The total stays within the capacity.
-//! - It stays within its equal share, and the total within the capacity plus a quarter.
+//! - It stays within its equal share, and leaves at least as much as it holds of the overdraft, which is
+//!   half the capacity. So each further stalled volume only halves what the next one can take.
 //! - It holds nothing. So each volume always has one request in progress.
 
 use std::pin::pin;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-const OVERDRAFT_DIVISOR: u64 = 4;
+const OVERDRAFT_DIVISOR: u64 = 2;
 
 pub(crate) struct FairBudget {
     capacity_bytes: u64,
@@ -62,7 +63,8 @@ impl BudgetAccount {
         let is_allowed = held_bytes == 0
             || total_bytes <= capacity_bytes
             || (held_bytes + byte_count <= capacity_bytes / usage.holder_count
-                && total_bytes <= capacity_bytes + capacity_bytes / OVERDRAFT_DIVISOR);
+                && total_bytes + held_bytes + byte_count
+                    <= capacity_bytes + capacity_bytes / OVERDRAFT_DIVISOR);
         is_allowed.then(|| {
             self.set_held_bytes(&mut usage, held_bytes + byte_count);
             BudgetPermit { account: self.clone(), byte_count }
@@ -116,11 +118,11 @@ mod tests {
 
     #[test]
     fn an_account_that_holds_the_whole_budget_blocks_no_other() {
-        let budget = FairBudget::new(100);
-        let permits = [(); 4].map(|()| acquire_all(&budget.open_account()));
-        assert_eq!(permits.each_ref().map(Vec::len), [20, 5, 1, 1]);
+        let budget = FairBudget::new(160);
+        let permits = [(); 7].map(|()| acquire_all(&budget.open_account()));
+        assert_eq!(permits.each_ref().map(Vec::len), [32, 8, 4, 2, 1, 1, 1]);
         drop(permits);
-        assert_eq!(acquire_all(&budget.open_account()).len(), 20);
+        assert_eq!(acquire_all(&budget.open_account()).len(), 32);
     }
 
     #[test]
