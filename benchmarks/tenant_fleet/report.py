@@ -38,6 +38,7 @@ def format_report(recording: Recording) -> str:
         "p99 by second after a checkpoint, in ms": describe_phases(
             request_tables.describe_checkpoint_timeline, phases
         ),
+        "Latency by stolen time": describe_phases(request_tables.describe_latency_by_steal, phases),
         "A request's time, in ms": describe_phases(request_tables.describe_request_time, phases),
         "CPU time for each answer": describe_phases(machine_tables.describe_request_cost, phases),
         "Machines": describe_phases(machine_tables.describe_machine_use, [load_phase, *phases]),

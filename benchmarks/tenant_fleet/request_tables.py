@@ -19,6 +19,9 @@ _WINDOW_SECONDS = 5
 # Readers open a checkpoint, and rebuild what they reuse, within this time after its commit.
 _CHECKPOINT_SECONDS = 5
 _TIMELINE_SECONDS = 10
+_STEAL_BOUNDARIES = (0, 0.03, 0.12, 1)
+# A request's stolen share is the mean over this time before and after its arrival.
+_STEAL_WINDOW_SECONDS = 5
 
 
 def compute_percentiles(values: Array | list[float], *percents: float) -> list[float]:
@@ -72,6 +75,24 @@ def describe_checkpoint_timeline(recording: Recording, phase: Phase) -> Iterator
         f"{second} s": compute_percentiles(1000 * requests["latency"][seconds == second], 99)[0]
         for second in range(_TIMELINE_SECONDS)
     }
+
+
+def describe_latency_by_steal(recording: Recording, phase: Phase) -> Iterator[Row]:
+    """Yield the latency by the share of its cores that a request's machine lost to the host."""
+    requests = recording.select_requests(phase.started_at, phase.ended_at)
+    milliseconds, stolen_shares = 1000 * requests["latency"], _compute_steal(recording, requests)
+    is_after_checkpoint = _compute_checkpoint_ages(recording, requests) < _CHECKPOINT_SECONDS
+    for low, high in itertools.pairwise(_STEAL_BOUNDARIES):
+        selection = (stolen_shares >= low) & (stolen_shares < high)
+        yield {
+            "Stolen": f"{low:.0%} to {high:.0%}",
+            "Requests, %": 100 * float(np.mean(selection)),
+            "p50; p99, ms": compute_percentiles(milliseconds[selection], 50, 99),
+            "p99 after a checkpoint; otherwise": [
+                compute_percentiles(milliseconds[selection & period], 99)[0]
+                for period in (is_after_checkpoint, ~is_after_checkpoint)
+            ],
+        }
 
 
 def describe_request_time(recording: Recording, phase: Phase) -> Iterator[Row]:
@@ -164,6 +185,21 @@ def _compute_checkpoint_ages(recording: Recording, requests: Requests) -> Array:
     previous = np.array(times)[np.searchsorted(times, requests["arrival"]) - 1]
     ages: Array = requests["arrival"] - previous
     return ages
+
+
+def _compute_steal(recording: Recording, requests: Requests) -> Array:
+    """Return the share of its machine's cores that the host took around each request."""
+    shares, samples = np.zeros(len(requests["arrival"])), recording.group_samples("counter_sample")
+    for index, machine in enumerate(recording.reader_machines):
+        selection = requests["machine_index"] == index
+        times = [sample["started_at"] for sample in samples[machine]]
+        stolen = [item["cpu_seconds"]["steal"] / item["core_count"] for item in samples[machine]]
+        before, after = (
+            np.interp(requests["arrival"][selection] + offset, times, stolen)
+            for offset in (-_STEAL_WINDOW_SECONDS, _STEAL_WINDOW_SECONDS)
+        )
+        shares[selection] = (after - before) / (2 * _STEAL_WINDOW_SECONDS)
+    return shares
 
 
 def _describe_most_frequent(indexes: Array, names: list[str]) -> str:
