@@ -204,3 +204,21 @@ It checked 113,238 answers, with no violation and no error. The warm p50 was 8.8
 
 1. **Where does the time go at full size on `157215db`?** Most figures above predate the fix of section 1, and many bug fixes have followed. The same 30 readers answer it, without the writer's faults.
 2. **Does the fleet's p99 follow the gains on one machine?** One run of the final code answers it, alternately with `157215db` on the same machines.
+
+## The table of `157215db`
+
+One run of 18 minutes with the same data, load and roles, and equal shares. The hosts were far more contended than in the first run: they stole 11 to 15% of the readers' cores, and over 12% for a third of the requests.
+
+| Phase | Limit | Measured: 50%; 90%; last machine | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| Load of 99 GB | 152 s of CPU time on 8 cores | 301 s | DuckDB 28%, the daemon 11%, sending 12%, stolen 9%; 41% idle | One machine |
+| Cold open | 0.2 s | 1.9; 2.9; 4.5 s | Not resolved | A slower machine |
+| Preload, at 2,000 requests a second | About 40 s | 95; 124; 207 s | Readers 15%, the daemon 14%, sending 11%, stolen 13%; 48% idle | Its host took its cores |
+| Requests at 5,000 | 0.1 ms | p50 5.7 ms. Machines' p99: 60; 224; 715 ms | Readers 28%, the daemon 2.5%, stolen 12%; 57% idle | 78% of the slowest 1% followed a checkpoint, and three machines had 67% |
+| Requests at 8,000 | | p50 6.3 ms. 167; 2,313; 3,185 ms | Readers 39%, the daemon 3%, stolen 15%; 43% idle | Two machines, which their hosts saturated, had 99% |
+| Requests at 12,000 | | p50 9.0 ms. 448; 3,064; 3,171 ms | Readers 53%, the daemon 4%, stolen 11%; 31% idle | Likewise, three had 94% |
+| Saturation | | 18,297 a second | Readers 74%, the daemon 5%, stolen 6%; 14% idle | Computing |
+| A checkpoint of 8,000 blocks | About 2 s | No commit for 22.9 s. p99 369 ms; staleness 5.5 s | The writer: computing 21%, stolen 22%; 55% idle | It waits for the daemon's reply to each block |
+| Ten machines lost, at 5,000 | 0 | 1,152; 3,107; 3,244 ms | Readers 39%, the daemon 6%, sending 4%, stolen 9%; 42% idle, over 217 s | The preload from 120 s on, and the hosts |
+
+On machines that lost under 3% to their hosts, the p99 in the 5 s after a checkpoint was 47 to 127 ms at 5,000 a second, against 22 to 31 ms otherwise, and 300 against 31 ms at 8,000.
