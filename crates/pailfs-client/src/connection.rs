@@ -10,8 +10,8 @@ use nix::sys::socket::sockopt::PeerCredentials;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{
-    AddressFamily, RecvFlags, SendAncillaryBuffer, SendFlags, SocketAddrUnix, SocketFlags,
-    SocketType, connect, recv, sendmsg, socket_with, sockopt,
+    AddressFamily, SendAncillaryBuffer, SendFlags, SocketAddrUnix, SocketFlags, SocketType,
+    connect, sendmsg, socket_with, sockopt,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -132,11 +132,6 @@ impl Connection {
             receive_bytes(output)?;
         }
         Ok(reply)
-    }
-
-    /// Waits for the start of a reply, and leaves it in the stream.
-    pub fn wait_for_reply(&self, check_wait: &dyn Fn(Duration) -> Result<()>) -> Result<()> {
-        transfer_bytes(check_wait, || Ok(recv(&self.0, &mut [0], RecvFlags::PEEK)?.0)).map(drop)
     }
 
     /// Sends a request without a payload, and returns its reply.

@@ -48,6 +48,11 @@ impl ConnectionPool {
         Self { state: Mutex::default(), read_ended: Condvar::new(), max_read_count }
     }
 
+    /// Adds a connection that has outlived its call. The end of the next call can close it.
+    pub fn add_idle_connection(&self, connection: Connection) {
+        self.state.lock().idle_connections.push(connection);
+    }
+
     /// Starts a call. Only reads wait for each other, so that none delays a commit or a poll.
     pub fn start_call(
         &self,

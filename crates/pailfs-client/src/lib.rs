@@ -12,6 +12,7 @@ mod if_active;
 mod known_daemons;
 mod launcher;
 pub mod opening;
+mod pending_writes;
 mod pinned_binary;
 pub mod protocol;
 mod reaper;

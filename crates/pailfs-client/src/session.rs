@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::connection::{CHECK_INTERVAL, Connection};
-use crate::connection_pool::ConnectionPool;
+use crate::connection_pool::{Call, ConnectionPool};
 use crate::daemon_requests::end_session;
+use crate::pending_writes::{Access, PendingWrites, WriteNumber};
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
 use crate::thread_check::{check_start_of_wait, check_thread_wait};
 use crate::writer_group::GroupMembership;
@@ -37,8 +38,7 @@ pub struct Session {
     control: Connection,
     failure_reception: Mutex<()>,
     pool: ConnectionPool,
-    /// The connections of interrupted writes, whose replies have not been received.
-    pending_writes: Mutex<Vec<Connection>>,
+    pending_writes: PendingWrites,
     /// Once set, every call fails with it.
     failure: OnceLock<Error>,
     check_interrupt: InterruptCheck,
@@ -70,7 +70,7 @@ impl Session {
             control,
             failure_reception: Mutex::default(),
             pool: ConnectionPool::new(),
-            pending_writes: Mutex::default(),
+            pending_writes: PendingWrites::default(),
             failure: OnceLock::new(),
             check_interrupt,
             membership: Mutex::default(),
@@ -139,7 +139,7 @@ impl Session {
 
     /// Sends a request that has no payload in either direction, and returns its reply.
     pub fn call_daemon<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
-        self.exchange_payloads(request, &[], &mut [])
+        self.exchange_until_interrupt(request, &mut [], &self.check_interrupt)
     }
 
     /// Fills `buffer` from `offset` of the file that `handle` and `file_id` name. An error of
@@ -157,76 +157,27 @@ impl Session {
         let offsets = (offset..).step_by(MAX_PAYLOAD_BYTES);
         offsets.zip(buffer.chunks_mut(MAX_PAYLOAD_BYTES)).try_for_each(|(offset, output)| {
             let request = Request::Read { handle, file_id, offset, length: output.len() as u32 };
-            if self.exchange_until_interrupt(&request, &[], output, &check_interrupt)? {
+            if self.exchange_until_interrupt(&request, output, &check_interrupt)? {
                 HAS_READ_MISSED.set(true);
             }
             Ok(())
         })
     }
 
-    pub(crate) fn exchange_payloads<T: DeserializeOwned>(
-        &self,
-        request: &Request,
-        payload: &[u8],
-        output: &mut [u8],
-    ) -> Result<T> {
-        self.exchange_until_interrupt(request, payload, output, &self.check_interrupt)
-    }
-
     fn exchange_until_interrupt<T: DeserializeOwned>(
         &self,
         request: &Request,
-        payload: &[u8],
         output: &mut [u8],
         check_interrupt: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<T> {
         self.check_failure()?;
-        let check_wait = |blocked_for| {
-            self.check_failure()?;
-            (self.check_interrupt)(blocked_for)
-        };
         let mut exchange = || {
-            let is_read = matches!(request, Request::Read { .. });
-            let mut call = self.pool.start_call(is_read, &check_wait)?;
-            let started_at = Instant::now();
-            let mut new_connection = None;
-            let connection = loop {
-                if let Some(connection) = call.take_connection(new_connection.take()) {
-                    break connection;
-                }
-                match self.join_session(&check_wait) {
-                    Ok(Some(connection)) => {
-                        new_connection = Some(connection);
-                        continue;
-                    }
-                    // Any failed call of a commit or a checkpoint would end the writer.
-                    Err(error)
-                        if error.kind != ErrorKind::DaemonFailed
-                            || self.membership.lock().is_none()
-                            || started_at.elapsed() >= DESCRIPTOR_TIMEOUT =>
-                    {
-                        return Err(error);
-                    }
-                    Ok(None) | Err(_) => {}
-                }
-                let blocked_for = started_at.elapsed();
-                check_wait(blocked_for).and_then(|()| check_thread_wait(blocked_for))?;
-                std::thread::sleep(
-                    (blocked_for / 4).clamp(DESCRIPTOR_RETRY_INTERVAL, CHECK_INTERVAL),
-                );
-            };
-            connection.send_request(request, payload, &check_wait)?;
+            let (mut call, connection) = self.send_request(request, &[])?;
             let check_reply_wait = |blocked_for| {
                 let check = || check_interrupt(blocked_for).and(check_thread_wait(blocked_for));
                 self.check_reply_wait(&connection, check)
             };
-            if let Request::Write { .. } = request
-                && let Err(error) = connection.wait_for_reply(&check_reply_wait)
-            {
-                self.pending_writes.lock().push(connection);
-                return Err(error);
-            }
-            if is_read {
+            if let Request::Read { .. } = request {
                 check_start_of_wait(&connection)?;
             }
             let reply = connection.receive_reply(output, &check_reply_wait)?;
@@ -235,32 +186,99 @@ impl Session {
         };
         exchange().map_err(|error| match error.kind {
             ErrorKind::Disconnected => {
-                let failure = self.check_failure().err();
-                let failure = failure.unwrap_or_else(|| self.record_failure(error.clone()));
-                select_error(request, error, failure)
+                select_error(request, error.clone(), self.record_connection_error(error))
             }
             _ => error,
         })
     }
 
-    /// Waits until the daemon has applied each interrupted write, which could otherwise overwrite
-    /// a later change.
-    pub(crate) fn finish_pending_writes(&self) -> Result<()> {
-        self.check_failure()?;
-        let started_at = Instant::now();
-        loop {
-            let mut connections = self.pending_writes.lock();
-            for connection in connections.extract_if(.., |connection| connection.is_readable()) {
-                connection.receive_reply::<()>(&mut [], &|_| Ok(()))??;
-            }
-            if connections.is_empty() {
-                return Ok(());
-            }
-            drop(connections);
-            std::thread::sleep(CHECK_INTERVAL);
+    /// Ends the session with `error`, unless the daemon has reported why it has failed.
+    fn record_connection_error(&self, error: Error) -> Error {
+        self.check_failure().err().unwrap_or_else(|| self.record_failure(error))
+    }
+
+    /// Returns the call of `request`, and the connection on which its reply arrives.
+    fn send_request(&self, request: &Request, payload: &[u8]) -> Result<(Call<'_>, Connection)> {
+        let check_wait = |blocked_for| {
             self.check_failure()?;
-            (self.check_interrupt)(started_at.elapsed())?;
+            (self.check_interrupt)(blocked_for)
+        };
+        let is_read = matches!(request, Request::Read { .. });
+        let mut call = self.pool.start_call(is_read, &check_wait)?;
+        let started_at = Instant::now();
+        let mut new_connection = None;
+        let connection = loop {
+            if let Some(connection) = call.take_connection(new_connection.take()) {
+                break connection;
+            }
+            if let Some(number) = self.pending_writes.find_answered_write() {
+                self.finish_write(number)?;
+                continue;
+            }
+            match self.join_session(&check_wait) {
+                Ok(Some(connection)) => {
+                    new_connection = Some(connection);
+                    continue;
+                }
+                // Any failed call of a commit or a checkpoint would end the writer.
+                Err(error)
+                    if error.kind != ErrorKind::DaemonFailed
+                        || self.membership.lock().is_none()
+                        || started_at.elapsed() >= DESCRIPTOR_TIMEOUT =>
+                {
+                    return Err(error);
+                }
+                Ok(None) | Err(_) => {}
+            }
+            let blocked_for = started_at.elapsed();
+            check_wait(blocked_for).and_then(|()| check_thread_wait(blocked_for))?;
+            std::thread::sleep((blocked_for / 4).clamp(DESCRIPTOR_RETRY_INTERVAL, CHECK_INTERVAL));
+        };
+        connection.send_request(request, payload, &check_wait)?;
+        Ok((call, connection))
+    }
+
+    /// Sends a write of `payload` to `offset` of the file `handle`, and does not wait for its reply.
+    pub(crate) fn start_write(
+        &self,
+        handle: u64,
+        offset: u64,
+        payload: &[u8],
+    ) -> Result<WriteNumber> {
+        let range = offset..offset + payload.len() as u64;
+        self.finish_pending_writes(&Access::Write(range.clone()))?;
+        match self.send_request(&Request::Write { handle, offset }, payload) {
+            Ok((_, connection)) => Ok(self.pending_writes.add_write(range, connection)),
+            Err(error) if error.kind == ErrorKind::Disconnected => {
+                Err(self.record_connection_error(error))
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// Waits until the daemon has applied the pending writes that precede `access`.
+    pub(crate) fn finish_pending_writes(&self, access: &Access) -> Result<()> {
+        // In a forked child, another thread can have left the lock held.
+        self.check_failure()?;
+        let numbers = self.pending_writes.list_predecessors(access);
+        numbers.into_iter().try_for_each(|number| self.finish_write(number))
+    }
+
+    /// Waits until the daemon has applied the write `number`. It stays pending after an interrupt.
+    pub(crate) fn finish_write(&self, number: WriteNumber) -> Result<()> {
+        let receive_reply =
+            |connection: Connection| match connection.receive_reply::<()>(&mut [], &|_| Ok(())) {
+                Ok(Ok(())) => self.pool.add_idle_connection(connection),
+                Ok(Err(error)) => drop(self.record_failure(error)),
+                Err(error) => drop(self.record_connection_error(error)),
+            };
+        let started_at = Instant::now();
+        while !self.pending_writes.wait_for_write(number, receive_reply) {
+            self.check_failure()?;
+            let blocked_for = started_at.elapsed();
+            (self.check_interrupt)(blocked_for).and(check_thread_wait(blocked_for))?;
+        }
+        self.check_failure()
     }
 
     /// Returns an error if the wait for a reply on `connection` should end. Only the reply tells

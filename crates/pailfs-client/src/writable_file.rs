@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::pending_writes::Access;
 use crate::protocol::{MAX_PAYLOAD_BYTES, Request};
 use crate::session::select_error;
 use crate::{Error, ErrorKind, Result, Session};
@@ -55,13 +56,26 @@ impl WritableFile {
     /// Fills `buffer` from `offset`.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.send_appends(&mut self.end.lock())?;
+        self.session.finish_pending_writes(&Access::Read(offset..offset + buffer.len() as u64))?;
         self.session.read_at(self.handle, 0, offset, buffer, &|| Ok(()))
     }
 
-    /// Writes `data` at `offset`. Calls on several threads run concurrently.
+    /// Writes `data` at `offset`, after all earlier writes of the session.
     pub fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.run_write(offset, data, || self.send_write(offset, data))
+    }
+
+    /// Like [`Self::write_at`], but can return before the daemon has applied the write, whose error a
+    /// later call then returns. Reads and other changes follow it. Calls run concurrently.
+    pub fn start_write(&self, offset: u64, data: &[u8]) -> Result<()> {
+        let start_write =
+            |(offset, payload)| self.session.start_write(self.handle, offset, payload).map(drop);
+        self.run_write(offset, data, || split_payloads(offset, data).try_for_each(start_write))
+    }
+
+    fn run_write(&self, offset: u64, data: &[u8], send: impl Fn() -> Result<()>) -> Result<()> {
         self.send_appends(&mut self.end.lock())?;
-        let result = self.send_write(offset, data);
+        let result = send();
         if let Err(error) = &result
             && error.kind != ErrorKind::Interrupted
         {
@@ -112,22 +126,24 @@ impl WritableFile {
     }
 
     fn send_write(&self, offset: u64, data: &[u8]) -> Result<()> {
-        let offsets = (offset..).step_by(MAX_PAYLOAD_BYTES);
-        offsets.zip(data.chunks(MAX_PAYLOAD_BYTES)).try_for_each(|(offset, payload)| {
-            self.send_request(&Request::Write { handle: self.handle, offset }, payload)
+        split_payloads(offset, data).try_for_each(|(offset, payload)| {
+            self.session.finish_pending_writes(&Access::Barrier)?;
+            self.session.finish_write(self.session.start_write(self.handle, offset, payload)?)
         })
-    }
-
-    fn send_request(&self, request: &Request, payload: &[u8]) -> Result<()> {
-        self.session.finish_pending_writes()?;
-        self.session.exchange_payloads(request, payload, &mut [])
     }
 
     fn send_change(&self, request: &Request) -> Result<()> {
-        self.send_request(request, &[]).map_err(convert_interrupt).map_err(|error| {
+        let result = self.session.finish_pending_writes(&Access::Barrier);
+        let result = result.and_then(|()| self.session.call_daemon(request));
+        result.map_err(convert_interrupt).map_err(|error| {
             select_error(request, error.clone(), self.session.record_failure(error))
         })
     }
+}
+
+/// Returns the offset and the payload of each request that writes `data` at `offset`.
+fn split_payloads(offset: u64, data: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    (offset..).step_by(MAX_PAYLOAD_BYTES).zip(data.chunks(MAX_PAYLOAD_BYTES))
 }
 
 fn convert_interrupt(error: Error) -> Error {

@@ -39,6 +39,7 @@ pub use self::verified_files::{OpenReplica, VerifiedFiles};
 pub use self::wal_allowlist::{EntryDescription, EntryKind, is_allowed_in_wal};
 use crate::AttachOptions;
 use crate::changes::{CheckpointSummary, CommitTracker, read_headers};
+use crate::database_file::HEADER_BYTES;
 use crate::file_names::{
     CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX, WAL_SUFFIX, WAL_SUFFIXES, choose_writable_database,
     is_wal_of,
@@ -234,8 +235,14 @@ impl File for WritableFile {
         WritableFile::read_at(self, offset, buffer)
     }
 
+    /// A header is a commit point. Its error, and those of its blocks, must precede the sync, after
+    /// which the outcome would be unknown.
     fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
-        WritableFile::write_at(self, offset, data)
+        if offset < HEADER_BYTES.into() {
+            WritableFile::write_at(self, offset, data)
+        } else {
+            self.start_write(offset, data)
+        }
     }
 
     fn append(&self, data: &[u8]) -> Result<()> {
