@@ -8,6 +8,7 @@ mod embedded_binary;
 mod equality;
 mod files;
 mod interrupts;
+mod lookups;
 mod options;
 mod partials;
 mod prefetch;

@@ -12,9 +12,11 @@
 #include "duckdb/catalog/duck_catalog.hpp"
 #include "duckdb/main/client_data.hpp"
 #include "duckdb/main/database_manager.hpp"
+#include "duckdb/main/settings.hpp"
 #include "duckdb/parser/expression/constant_expression.hpp"
 #include "duckdb/parser/statement/set_statement.hpp"
 #include "duckdb/planner/planner_extension.hpp"
+#include "pailfs-extension/src/lookups/bridge.rs.h"
 #include "replay/replay_manager.hpp"
 
 #include <optional>
@@ -28,12 +30,41 @@ namespace {
 // A volume with more schemas and entries of one type is searched in order, which costs less than their comparison.
 constexpr idx_t MAX_COMPARED_ENTRY_COUNT = 32;
 
-// The rules of one statement, by the volume's oid and the entry type.
+// What one statement has found out about the volumes that it does not use.
 struct LookupRules : ClientContextState {
 	mutex lock;
 	pair<transaction_t, transaction_t> transaction_and_query_ids;
+	// By the volume's oid and the entry type.
 	map<pair<idx_t, CatalogType>, CatalogLookupBehavior> rules;
+	// By the reader's oid.
+	map<idx_t, weak_ptr<AttachedDatabase>> replicas;
 };
+
+// Returns the result of `compute`, which one statement calls once for each `key` of the map `member`.
+template <class MAP, class FUNCTION>
+typename MAP::mapped_type ComputeOncePerStatement(ClientContext &context, MAP LookupRules::*member,
+                                                  const typename MAP::key_type &key, FUNCTION compute) {
+	auto query_id = context.transaction.GetActiveQuery();
+	// The statements that one transaction only prepares have no distinct ids.
+	if (query_id == MAXIMUM_QUERY_ID && !context.transaction.IsAutoCommit()) {
+		return compute();
+	}
+	auto ids = std::make_pair(context.ActiveTransaction().global_transaction_id, query_id);
+	auto state = context.registered_state->GetOrCreate<LookupRules>("pailfs_lookup_rules");
+	unique_lock<mutex> guard(state->lock);
+	if (std::exchange(state->transaction_and_query_ids, ids) != ids) {
+		state->rules.clear();
+		state->replicas.clear();
+	}
+	auto &results = *state.*member;
+	if (auto cached = results.find(key); cached != results.end()) {
+		return cached->second;
+	}
+	guard.unlock();
+	auto result = compute();
+	guard.lock();
+	return results[key] = result;
+}
 
 // glibc records the owner of each mutex.
 bool IsLockedByThisThread(mutex &lock) {
@@ -66,7 +97,20 @@ bool SearchesSeveralDatabases(ClientContext &context) {
 	});
 }
 
-// Returns the database with the entries of `database`, which for a reader is its newest replica. Returns null if only a
+// Returns the replica that a transaction would get, or the one that was opened last if `reader` cannot become current
+// soon. Returns null for a dormant reader.
+weak_ptr<AttachedDatabase> FindCurrentReplica(ClientContext &context, ProxyCatalog &reader) {
+	// A replay must not wait for a reader, which can be its own.
+	if (auto last_replica = reader.pool->FindAnyReplica(); !last_replica || ReplayManager::GetReplayedDatabase()) {
+		return last_replica;
+	}
+	EnableCancellation(context);
+	auto pin = pin_for_lookup(*reader.reader, Settings::Get<MaxExecutionTimeSetting>(context));
+	auto replica = reader.pool->GetPinnedReplica(pin->get_replica_id(), reader.GetAttached());
+	return replica ? replica : reader.pool->FindAnyReplica();
+}
+
+// Returns the database with the entries of `database`, which for a reader is a replica. Returns null if only a
 // transaction can find them.
 shared_ptr<AttachedDatabase> FindEntrySource(ClientContext &context, AttachedDatabase &database) {
 	if (!IsReader(database)) {
@@ -77,10 +121,13 @@ shared_ptr<AttachedDatabase> FindEntrySource(ClientContext &context, AttachedDat
 		return nullptr;
 	}
 	auto &state = ConnectionState::Get(context);
-	lock_guard<mutex> guard(state.lock);
-	auto hold = state.holds.find(database.oid);
-	auto has_hold = hold != state.holds.end() && hold->second.hold;
-	return has_hold ? nullptr : database.GetCatalog().Cast<ProxyCatalog>().pool->FindAnyReplica();
+	unique_lock<mutex> guard(state.lock);
+	if (auto hold = state.holds.find(database.oid); hold != state.holds.end() && hold->second.hold) {
+		return nullptr;
+	}
+	guard.unlock();
+	auto find_replica = [&] { return FindCurrentReplica(context, database.GetCatalog().Cast<ProxyCatalog>()); };
+	return ComputeOncePerStatement(context, &LookupRules::replicas, database.oid, find_replica).lock();
 }
 
 // Calls `visit` with each version of each entry, whichever transaction sees it, while `visit` returns true. Returns
@@ -171,28 +218,6 @@ CatalogLookupBehavior ComputeLookupRule(ClientContext &context, AttachedDatabase
 			   : CatalogLookupBehavior::STANDARD;
 }
 
-CatalogLookupBehavior GetCachedLookupRule(ClientContext &context, AttachedDatabase &volume, CatalogType type) {
-	auto query_id = context.transaction.GetActiveQuery();
-	// The statements that one transaction only prepares have no distinct ids.
-	if (query_id == MAXIMUM_QUERY_ID && !context.transaction.IsAutoCommit()) {
-		return ComputeLookupRule(context, volume, type);
-	}
-	auto ids = std::make_pair(context.ActiveTransaction().global_transaction_id, query_id);
-	auto key = std::make_pair(volume.oid, type);
-	auto state = context.registered_state->GetOrCreate<LookupRules>("pailfs_lookup_rules");
-	unique_lock<mutex> guard(state->lock);
-	if (std::exchange(state->transaction_and_query_ids, ids) != ids) {
-		state->rules.clear();
-	}
-	if (auto cached = state->rules.find(key); cached != state->rules.end()) {
-		return cached->second;
-	}
-	guard.unlock();
-	auto rule = ComputeLookupRule(context, volume, type);
-	guard.lock();
-	return state->rules[key] = rule;
-}
-
 bool HasSelectedOtherDatabase(ClientContext &context, AttachedDatabase &reader) {
 	auto &opened = context.ActiveTransaction().OpenedTransactions();
 	return DatabaseManager::TryGetDefaultDatabase(context) != reader.GetName() ||
@@ -254,13 +279,19 @@ CatalogLookupBehavior ChooseLookupRule(AttachedDatabase &volume, CatalogType typ
 	auto &context = *statement_context;
 	auto is_used = context.ActiveTransaction().TryGetTransaction(volume) ||
 	               (IsReader(volume) && !HasSelectedOtherDatabase(context, volume));
-	return is_used ? CatalogLookupBehavior::STANDARD : GetCachedLookupRule(context, volume, type);
+	return is_used ? CatalogLookupBehavior::STANDARD
+	               : ComputeOncePerStatement(context, &LookupRules::rules, {volume.oid, type},
+	                                         [&] { return ComputeLookupRule(context, volume, type); });
 }
 
 bool MayHaveSchema(ClientContext &context, AttachedDatabase &volume, const Identifier &name) {
+	// A statement that names the volume uses it.
+	if (name == volume.GetName() || DefaultSchemaGenerator::IsDefaultSchema(name) ||
+	    context.ActiveTransaction().TryGetTransaction(volume)) {
+		return true;
+	}
 	auto source = FindEntrySource(context, volume);
-	return !source || DefaultSchemaGenerator::IsDefaultSchema(name) ||
-	       source->GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet().GetHeadEntry(name);
+	return !source || source->GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet().GetHeadEntry(name);
 }
 
 bool IsScanForHint() {

@@ -4,9 +4,10 @@
 // DuckDB searches the default database for each built-in function, and for a schema with the name of each database that
 // qualifies a name. It searches all databases for the hint in the error of a missing name.
 //
-// Invariant: a volume is only skipped if it cannot have the name. A reader decides that by its newest replica, without
-// a poll, so it does so for functions only while the connection or the statement has selected another database,
-// and never if the search path has several databases.
+// Invariant: a volume is only skipped if it cannot have the name. A reader decides that by its current replica, for
+// which it waits briefly, and by an earlier one if its store is failing or too slow. So it does so for functions only
+// while the connection or the statement has selected another database, and never if the search path has several
+// databases.
 #pragma once
 
 #include "common.hpp"

@@ -53,6 +53,8 @@ pub(super) struct State {
     /// An earlier version was opened without a lease, and serves requests only in an outage.
     pub min_leased_version: u64,
     pub waiter_count: usize,
+    /// When the last wait of [`Follower::pin_for_lookup`] failed, unless a later one has succeeded.
+    pub lookup_failed_at: Option<Duration>,
     /// Whether the background thread must poll before its next advance.
     pub is_poll_requested: bool,
     /// The error of the last round of the background thread.
@@ -295,6 +297,26 @@ impl Follower {
                 self.wait_for_worker(&mut state);
             }
         }
+    }
+
+    /// Like [`Self::pin_newest`], for a statement that only checks which names this database has. The
+    /// caller limits the wait. Returns `None` if that fails. While the background thread then tries to
+    /// catch up, and while the store fails, it returns `None` at once.
+    pub fn pin_for_lookup(self: &Arc<Self>) -> Option<Pin> {
+        let (now, mut state) = (read_clock(), self.lock_state().ok()?);
+        let is_behind = |time| !state.freshness.get_staleness(state.status.version, time).is_zero();
+        let is_active = now.saturating_sub(state.last_request_at) <= self.options.idle_timeout;
+        if is_active
+            && (state.lookup_failed_at.is_some_and(is_behind)
+                || state.freshness.is_store_failing(now))
+        {
+            state.last_request_at = now;
+            return None;
+        }
+        drop(state);
+        let pin = self.pin_newest(self.get_requirements()).ok();
+        self.state.lock().lookup_failed_at = pin.is_none().then(read_clock);
+        pin
     }
 
     /// Makes the daemon confirm a version that meets `requirements` and `staleness_bound` as of

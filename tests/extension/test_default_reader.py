@@ -1,0 +1,51 @@
+"""A statement on another volume sees the default reader's names, and survives its faults."""
+
+import time
+
+import duckdb
+import pytest
+
+from e2e.support import wait_until
+from extension.attachments import create_attach_function, fetch_row, wait_for_writer  # noqa: F401
+from extension.test_other_volumes import attach_other, other_url, writer  # noqa: F401
+
+# ruff: noqa: F811
+QUERY = "SELECT abs(count(*)) FROM other.orders"
+LOOKUP_TIMEOUT_SECONDS = 2
+
+
+@pytest.fixture
+def reader(writer, attach, attach_other):
+    """Its default database `db` must poll for each statement."""
+    reader = attach_other(attach("reader", max_staleness="0s"), "other_reader")
+    assert fetch_row(reader, QUERY) == (0,)
+    return reader
+
+
+@pytest.mark.parametrize(
+    ("change", "query", "expected"),
+    [
+        ("CREATE MACRO db.abs(value) AS value + 7", QUERY, "(7,)"),
+        ("CREATE SCHEMA db.other", QUERY, "Ambiguous reference"),
+        ("CREATE SCHEMA db.other", "USE other; SELECT current_database()", "('db',)"),
+    ],
+    ids=["macro", "schema", "use"],
+)
+def test_statement_polls_for_a_new_name(writer, reader, change, query, expected):
+    wait_for_writer(reader, writer)
+    writer.execute(change)
+    started_at = time.monotonic()
+    try:
+        result = fetch_row(reader, query)
+    except duckdb.BinderException as error:
+        result = error
+    # On a stalled machine, the statement stops waiting for the reader.
+    assert expected in str(result) or time.monotonic() - started_at >= LOOKUP_TIMEOUT_SECONDS
+
+
+def test_statements_pass_a_blocked_default_reader_until_it_has_caught_up(store, writer, reader):
+    with store.add_rule("pause", client="reader"):
+        writer.execute("CREATE MACRO db.abs(value) AS value + 7")
+        # A wait of 2 s for each of these would exceed the test's timeout.
+        assert {fetch_row(reader, QUERY) for _ in range(300)} == {(0,)}
+    wait_until(lambda: fetch_row(reader, QUERY) == (7,))
