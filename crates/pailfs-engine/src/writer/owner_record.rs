@@ -190,15 +190,10 @@ impl Volume {
         let Some((known, known_etag)) = self.manifest_ancestry.lock().clone() else {
             return poll.await;
         };
-        let read_record = async {
-            match store.get(OWNER_KEY).await {
-                // It must not cancel `poll`, whose refusal is the evidence of revoked access.
-                Err(error @ StoreError::Rejected(_)) => Ok(Err(error)),
-                result => Ok(Ok(result?)),
-            }
-        };
+        // Its failure must not cancel `poll`, whose refusal is the evidence of revoked access.
+        let read_record = async { Ok(store.get(OWNER_KEY).await) };
         let (reply, record) = try_join(poll, read_record).await?;
-        if record.is_err() && known.has_owner_record.is_none() {
+        if matches!(record, Err(StoreError::Rejected(_))) && known.has_owner_record.is_none() {
             // Some stores refuse to read a missing key. Another poll ends the refusal in the status.
             self.is_owner_record_denied.store(true, Relaxed);
             return self.decode_manifest(store.get(MANIFEST_KEY).await?).map(Some);
