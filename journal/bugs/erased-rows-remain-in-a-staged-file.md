@@ -1,4 +1,4 @@
-# Erased rows remain in a staged file of a directory volume (open)
+# Erased rows remained in a staged file of a directory volume
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,8 @@
 
 **Cause.** `delete_volume` deletes the listed keys, and the directory store lists no staged change. Only a write that is 10 minutes later removes one.
 
-**Fix.** No fix was attempted.
+**Fix.** The deletion also removes every staged change. A running one starts again, as it does after any concurrent change of its key.
 
-**Test.** `test_delete_removes_the_upload_of_a_killed_process_from_a_directory` is the expected failure.
+**Rejected.** A lock that shows whether a change's process is alive. Where locks are local to a machine, two machines would restart each other's changes without end.
+
+**Test.** `test_delete_removes_the_upload_of_a_killed_process_from_a_directory` in `tests/e2e/test_erasure.py`.

@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import sys
 from pathlib import Path
 
@@ -9,16 +10,22 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import export_files, run_program
+from e2e.commands import export_files, generate_database_bytes, run_program, run_successfully
 from e2e.support import find_mount_processes, wait_until
 from e2e.test_documentation import SHELL, find_runnable_blocks
-from testkit.mount import REPOSITORY_ROOT
+from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
+from testkit.mount import REPOSITORY_ROOT, run_pailfs
 
 URL = "s3://bucket/shipments"
 # It is long and random, so that no compression changes its middle.
 ERASED_DOCUMENT = random.Random(1).randbytes(60_000)
 MARKERS = [ERASED_DOCUMENT[offset : offset + 32] for offset in range(1000, 60_000, 10_000)]
 ERASED_NAME = "Zoe Erased"
+FATAL_FSYNC_SOURCE = """#include <signal.h>
+    int fsync(int descriptor) {
+        struct stat status;
+        if (fstat(descriptor, &status) == 0 && status.st_size > 500000) raise(SIGKILL);
+        return syscall(SYS_fsync, descriptor); }"""
 SCHEMA = """
     CREATE SEQUENCE ids;
     CREATE TABLE carriers (name VARCHAR PRIMARY KEY);
@@ -85,3 +92,24 @@ def test_recipe_erases_the_file_the_history_and_the_cache(store, tmp_path):
         assert writer.execute(INSERT_ROW, ["New", "Oslo", None]).fetchall() == [(1002,)]
         with pytest.raises(duckdb.ConstraintException, match="foreign key"):
             writer.execute("INSERT INTO shipments (carrier) VALUES ('unknown')")
+
+
+def test_delete_removes_the_upload_of_a_killed_process_from_a_directory(
+    preload_fault,  # noqa: F811
+    monkeypatch,
+    tmp_path,
+):
+    volume, content = tmp_path / "volume", generate_database_bytes(4)
+    (source_path := tmp_path / "x.duckdb").write_bytes(content)
+
+    def find_copies():
+        paths = [path for path in volume.rglob("*") if path.is_file()]
+        return [path for path in paths if content[100_000:100_032] in path.read_bytes()]
+
+    monkeypatch.setitem(FAULT_LIBRARIES, "fatal_fsync", FATAL_FSYNC_SOURCE)
+    preload_fault("fatal_fsync")
+    assert run_pailfs("import", source_path, volume.as_uri()).returncode == -signal.SIGKILL
+    monkeypatch.delenv("LD_PRELOAD")
+    assert find_copies()
+    run_successfully("delete", volume.as_uri(), "--yes")
+    assert not find_copies()

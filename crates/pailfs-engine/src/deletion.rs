@@ -111,6 +111,7 @@ impl Volume {
         if let Some(object) = object.filter(|_| tombstone.is_some()) {
             self.delete_remnants(&self.list_own_objects().await?, &object.etag).await?;
         }
+        self.store.delete_incomplete_writes().await?;
         let planned = plan.replacement.as_ref().map(|(planned, _)| planned);
         if let Some(parent) = planned.or(tombstone.as_ref()).and_then(|last| last.bases.last())
             && let Err(error) = self.release_own_pin(parent).await

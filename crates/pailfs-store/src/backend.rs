@@ -81,6 +81,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Deletes at most [`Self::get_max_keys_per_delete`] keys. A missing key counts as deleted.
     async fn delete(&self, keys: &[String]) -> Result<()>;
 
+    /// Deletes the data of incomplete writes, which no listing shows. A running write starts again.
+    async fn delete_incomplete_writes(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns how many keys one call of [`Self::delete`] can have.
     fn get_max_keys_per_delete(&self) -> usize {
         MAX_KEYS_PER_DELETE

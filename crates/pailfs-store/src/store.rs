@@ -372,6 +372,11 @@ impl Store {
         Ok(())
     }
 
+    /// See [`Backend::delete_incomplete_writes`].
+    pub async fn delete_incomplete_writes(&self) -> Result<()> {
+        self.backend.delete_incomplete_writes().await
+    }
+
     /// Lists one page of the keys that start with `prefix`.
     pub async fn list_page(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
         let call = self.describe_page_call(false, PAGE_BYTES);

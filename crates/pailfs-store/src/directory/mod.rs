@@ -187,6 +187,13 @@ impl Backend for DirectoryBackend {
         Ok(())
     }
 
+    async fn delete_incomplete_writes(&self) -> Result<()> {
+        let remove_changes = |root: &Path, name: &str| {
+            ignore_missing(staging::remove_changes(&root.join(name), |_| true)).map(drop)
+        };
+        self.run_operation(staging::STAGING_NAME, remove_changes).await
+    }
+
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
         let first_directory = &prefix[..prefix.rfind('/').map_or(0, |index| index + 1)];
         let pending = cursor.map_or(first_directory, |cursor| &cursor.0);

@@ -10,7 +10,7 @@
 //! Of two changes that overlap, at least one finds the other in step 2. Step 4 of that other change
 //! has then either completed, or fails and restarts. So no change lands between steps 3 and 4.
 
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
@@ -159,26 +159,33 @@ impl Change {
     }
 
     fn remove_other_changes(&self) -> io::Result<()> {
-        for entry in fs::read_dir(&self.staging_directory)? {
-            let entry = entry?;
+        remove_changes(&self.staging_directory, |entry| {
             let has_same_key = entry.file_name().to_string_lossy().starts_with(&self.key_prefix);
             let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
             let age = modified_at.ok().and_then(|time| time.elapsed().ok());
-            if entry.path() == self.directory || !(has_same_key || age > Some(MAX_CHANGE_AGE)) {
-                continue;
-            }
-            match fs::remove_dir_all(entry.path()) {
-                // A directory that has been refilled is in step 1, or has completed a delete.
-                Err(error)
-                    if matches!(
-                        error.kind(),
-                        ErrorKind::NotFound | ErrorKind::DirectoryNotEmpty
-                    ) => {}
-                result => result?,
-            }
-        }
-        Ok(())
+            entry.path() != self.directory && (has_same_key || age > Some(MAX_CHANGE_AGE))
+        })
     }
+}
+
+/// Removes the changes in `staging_directory` that `is_selected` accepts.
+pub(super) fn remove_changes(
+    staging_directory: &Path,
+    is_selected: impl Fn(&DirEntry) -> bool,
+) -> io::Result<()> {
+    for entry in fs::read_dir(staging_directory)? {
+        let entry = entry?;
+        if !is_selected(&entry) {
+            continue;
+        }
+        match fs::remove_dir_all(entry.path()) {
+            // A directory that has been refilled is in step 1, or has completed a delete.
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::DirectoryNotEmpty) => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 impl Drop for Change {
