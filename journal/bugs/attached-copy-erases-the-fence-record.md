@@ -34,4 +34,12 @@ original's address and erased the record. The process then fenced its successor 
 store that is swapped behind unchanged variables is still not recognized. The test is `..._a_copy_through_a_profile`.
 
 **Fourth trigger:** a credentials file can name an endpoint too, so its variable is now part of an address. Two values of `HOME` have the same
-effect, and remain a known issue.
+effect, and so has a change of DNS or of the profile's file.
+
+**Fourth fix:** a replacement at the writer's own address no longer erases its record either. It exempts that writer unless the manifest
+shows another writer in the replacement's epoch. The socket protocol has a new version. The test is
+`..._after_its_profile_has_led_to_a_copy`.
+
+**Still open:** after 17 takeovers of the original, its manifest no longer has that epoch. Refusing then would also refuse every process
+that has once replaced its own writer, which `test_own_takeover_outlasts_its_record_in_the_manifest` forbids. The expected failure is in
+`tests/known_issues/test_fencing.py`.

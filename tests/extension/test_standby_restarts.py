@@ -253,6 +253,42 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_through_a_prof
     assert successor.read_line() == "committed"
 
 
+def test_fenced_process_fences_no_successor_after_its_profile_has_led_to_a_copy(
+    store, url, start_python, monkeypatch, cleanup, tmp_path
+):
+    def attach_writer(target_store, **options):
+        (tmp_path / "config").write_text(f"[default]\nendpoint_url = {target_store.get_endpoint()}")
+        with monkeypatch.context() as patch:
+            patch.delenv("AWS_ENDPOINT_URL")
+            patch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+            name = "original" if target_store is store else "copy"
+            return attach_volume(url, tmp_path / name, writer=True, **options)
+
+    other_store = cleanup.enter_context(Store(latency_ms=(0, 0)))
+    attach_writer(store).execute("CREATE TABLE items AS SELECT 0 AS id").close()
+    with attach_writer(store):
+        for key, body in read_bucket(store).items():
+            other_store.put_object(key, body)
+        attach_writer(other_store).close()
+        successor = start_python("writer = pailfs.open_writer(url); print('open'); input()")
+        assert successor.read_line() == "open"
+    with pytest.raises(duckdb.IOException, match="takeover=true"):
+        attach_writer(store)
+    attach_writer(store, takeover=True).close()
+    attach_writer(store).close()
+
+
+def test_own_takeover_outlasts_its_record_in_the_manifest(attach, start_mount):
+    """Other processes replace the writer of that takeover, which has closed."""
+    with attach("old", writer=True):
+        attach("old", writer=True, takeover=True).execute("CREATE TABLE items (id INT)").close()
+    attach("other", writer=True).close()
+    for index in range(18):
+        start_mount(f"writer-{index}", writer=True).unmount()
+    for name in ("other", "old"):
+        attach(name, writer=True).close()
+
+
 def test_own_takeover_through_another_endpoint_name_outlasts_its_record(attach):
     """A manifest records only 16 replaced writers."""
     with attach("old", writer=True):

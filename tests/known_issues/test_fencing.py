@@ -13,7 +13,7 @@ from testkit.store import Store
 pytestmark = KNOWN_ISSUE
 
 
-def test_fenced_process_fences_no_successor_after_its_profile_has_led_to_a_copy(
+def test_fenced_process_fences_no_18th_successor_after_its_profile_has_led_to_a_copy(
     store, url, start_python, monkeypatch, cleanup, tmp_path
 ):
     def attach_writer(target_store):
@@ -24,6 +24,7 @@ def test_fenced_process_fences_no_successor_after_its_profile_has_led_to_a_copy(
             name = "original" if target_store is store else "copy"
             return attach_volume(url, tmp_path / name, writer=True)
 
+    store.set_network(latency_ms=(0, 0))
     other_store = cleanup.enter_context(Store(latency_ms=(0, 0)))
     attach_writer(store).execute("CREATE TABLE items AS SELECT 0 AS id").close()
     with attach_writer(store):
@@ -31,7 +32,13 @@ def test_fenced_process_fences_no_successor_after_its_profile_has_led_to_a_copy(
             other_store.put_object(key, body)
         with suppress(duckdb.IOException):
             attach_writer(other_store).close()
-        successor = start_python("writer = pailfs.open_writer(url); print('open'); input()")
+        successor = start_python("""
+            for _ in range(17):
+                pailfs.open_writer(url).close()
+            writer = pailfs.open_writer(url)
+            print("open")
+            input()
+        """)
         assert successor.read_line() == "open"
     epoch = get_status(url)["epoch"]
     with suppress(duckdb.IOException):

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 17;
+pub const PROTOCOL_VERSION: u32 = 18;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -302,8 +302,7 @@ pub struct KnownWriters {
     pub unclosed: Vec<UnclosedWriter>,
 }
 
-/// A writer at any address that has not closed as the owner, and that its own process has not replaced
-/// at that address.
+/// A writer at any address that has not closed as the owner.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct UnclosedWriter {
     /// The writer.
@@ -315,6 +314,9 @@ pub struct UnclosedWriter {
     /// The last writer that its process has opened after it, at another address. That can have been in a
     /// copy of the volume, so it counts only for a manifest that records it.
     pub successor_id: Option<u64>,
+    /// The writer with which its process has replaced it at its own address. That too can have been in a copy,
+    /// after a change of DNS or of a profile, so it counts unless the manifest shows another writer of its epoch.
+    pub replacement: Option<WriterIdentity>,
 }
 
 /// The writers that a manifest records.
@@ -330,17 +332,26 @@ impl WriterHistory {
     /// Whether `writer` was replaced, and its process has opened no writer of this volume since.
     pub fn has_fenced(&self, writer: &UnclosedWriter) -> bool {
         let is_recorded = |id| id == self.current.writer_id || self.previous_ids.contains(&id);
-        self.has_replaced(writer) && !writer.successor_id.is_some_and(is_recorded)
+        let may_be_ancestor = |other: WriterIdentity| {
+            is_recorded(other.writer_id) || self.has_dropped_epoch(other.epoch)
+        };
+        self.has_replaced(writer)
+            && !writer.successor_id.is_some_and(is_recorded)
+            && !writer.replacement.is_some_and(may_be_ancestor)
+    }
+
+    /// Whether the writer of `epoch` is too old to be recorded.
+    pub fn has_dropped_epoch(&self, epoch: u64) -> bool {
+        self.current.epoch.saturating_sub(epoch) > self.previous_ids.len() as u64
     }
 
     /// Whether `writer` is recorded as replaced, or has ended in an epoch that is no longer recorded.
     /// The volume id alone is not enough, since a copy of the bucket's objects keeps it.
     pub fn has_replaced(&self, writer: &UnclosedWriter) -> bool {
         let WriterIdentity { volume_id, writer_id, epoch } = writer.identity;
-        let is_recorded =
-            self.current.epoch.saturating_sub(epoch) <= self.previous_ids.len() as u64;
         volume_id == self.current.volume_id
-            && (self.previous_ids.contains(&writer_id) || !(is_recorded || writer.is_working))
+            && (self.previous_ids.contains(&writer_id)
+                || (self.has_dropped_epoch(epoch) && !writer.is_working))
     }
 }
 

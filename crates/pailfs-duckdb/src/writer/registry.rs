@@ -22,8 +22,8 @@ use crate::AttachOptions;
 use crate::writer_log::WriterLog;
 
 /// A writer id, or the hash of an address: the URL and the variables that select the store's endpoint.
-/// A volume can have several addresses, so each writer also has a record of its own. For a third kind
-/// of key, see [`Registration::hash_replacement`].
+/// A volume can have several addresses, so each writer also has a record of its own. For the other kinds
+/// of key, see [`Registration::hash_replacement`] and [`hash_own_replacement`].
 type VolumeKey = u128;
 /// Set once the writer has opened.
 type SharedIdentity = Arc<OnceLock<WriterIdentity>>;
@@ -133,14 +133,23 @@ impl Registration {
         let KnownWriters { predecessor, unclosed } =
             self.list_known_writers(&volumes, Some(history.current.volume_id));
         for writer in unclosed.iter().filter(|writer| history.has_replaced(writer)) {
-            if predecessor == Some(writer.identity) {
-                volumes.remove(&writer.identity.writer_id.into());
-                log_last_writer(writer.identity.writer_id.into(), None);
-            } else {
-                let key = self.hash_replacement(writer.identity);
-                volumes.entry(key).or_default().last_writer = Some(history.current);
-                log_last_writer(key, Some(history.current));
-            }
+            let (own_key, url_key) =
+                (hash_own_replacement(writer.identity), self.hash_replacement(writer.identity));
+            let key = match writer.replacement {
+                // No later manifest can show that this replacement was in a copy.
+                Some(replacement) if history.has_dropped_epoch(replacement.epoch) => {
+                    for key in [writer.identity.writer_id.into(), own_key, url_key] {
+                        volumes.remove(&key);
+                        log_last_writer(key, None);
+                    }
+                    continue;
+                }
+                None if predecessor == Some(writer.identity) => own_key,
+                _ if history.has_fenced(writer) || writer.successor_id.is_some() => url_key,
+                _ => continue,
+            };
+            volumes.entry(key).or_default().last_writer = Some(history.current);
+            log_last_writer(key, Some(history.current));
         }
         let identity = *self.identity.get_or_init(|| history.current);
         for key in self.list_keys() {
@@ -198,6 +207,7 @@ impl Registration {
                 is_working: instance_id.is_some(),
                 is_attached: instance_id == Some(&self.instance_id),
                 successor_id: successor.map(|writer| writer.writer_id),
+                replacement: find_last_writer(hash_own_replacement(identity)),
             }
         });
         KnownWriters { predecessor: find_last_writer(self.key), unclosed: unclosed.collect() }
@@ -207,6 +217,11 @@ impl Registration {
     fn list_keys(&self) -> impl Iterator<Item = VolumeKey> {
         self.identity.get().map(|writer| writer.writer_id.into()).into_iter().chain([self.key])
     }
+}
+
+/// Returns the key of [`UnclosedWriter::replacement`].
+fn hash_own_replacement(writer: WriterIdentity) -> VolumeKey {
+    xxh3_128(&writer.writer_id.to_le_bytes())
 }
 
 /// After a failure, as without `/proc`, only this copy of the extension knows `writer`.
