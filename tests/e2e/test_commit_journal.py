@@ -217,6 +217,42 @@ def test_lost_segment_never_selects_another_commit(
     assert export_content(f"--at-version={version}") == b"last"
 
 
+@pytest.mark.parametrize("loss", ["manifest", "rollback", "segment"])
+def test_time_of_a_lost_commit_selects_no_earlier_restore_point(
+    store, url, start_mount, export_content, tmp_path, loss
+):
+    mount = start_mount("first", writer=True, options=NO_MAINTENANCE)
+    write_file(mount.latest / "x.bin", b"point")
+    mount.unmount()
+    old_manifest, point = store.get_object("volume/manifest"), pailfs.history(url)[-1]
+    wait_until(lambda: datetime.now(UTC) > point["time"])
+    store.add_rule("error", client="second", method="PUT", key_contains="history/", status=403)
+    mount = start_mount("second", writer=True, options=NO_MAINTENANCE)
+    write_file(mount.latest / "x.bin", b"selected")
+    option = f"--at={pailfs.history(url, commits=True)[-1]['time'].isoformat()}"
+    while len(store.list_objects(SEGMENT_PREFIX)) < 2:
+        write_file(mount.latest / "x.bin", os.urandom(8))
+    mount.kill()
+    assert export_content(option) == b"selected"
+
+    def assert_refusal_of_time():
+        message = run_expecting_error("export", url, tmp_path / "refused", option)
+        assert "the commit window has lost the time" in message
+        assert export_content(f"--at={message.split()[-1]}") == b"point"
+
+    if loss == "manifest":
+        store.delete_object("volume/manifest")
+    elif loss == "rollback":
+        store.put_object("volume/manifest", old_manifest)
+    else:
+        store.delete_object(min(store.list_objects(SEGMENT_PREFIX)))
+    assert_refusal_of_time()
+    run_successfully("restore", url, "--at=now", "--fence-writer")
+    assert_refusal_of_time()
+    run_successfully("retention", url, "--commit-window=0s")
+    assert export_content(option) == b"point"
+
+
 def test_refused_segments_stop_no_commit_and_leave_no_gap(store, url, start_mount, export_content):
     store.add_rule("error", client="writer", method="PUT", key_contains="commits/", status=403)
     mount = start_mount("writer", writer=True, options=NO_MAINTENANCE)

@@ -3,7 +3,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join;
 use pailfs_store::{ETag, ObjectInfo};
@@ -40,7 +40,7 @@ pub struct HistoryGap {
     pub end_time: Option<SystemTime>,
     /// The restore point that follows.
     pub next_point: Option<RestorePoint>,
-    /// Whether the manifest has no later sync. Unless it was rolled back, the gap then has no commit.
+    /// Whether the manifest has no later sync. Unless it was rolled back unnoticed, the gap then has no commit.
     pub is_volume_idle: bool,
     /// Why no commit was selected, if the time is in the commit window.
     pub journal_error: Option<Error>,
@@ -146,15 +146,19 @@ impl Reader {
         volume: &Arc<Volume>,
         selector: TimeSelector,
     ) -> Result<(Self, Option<HistoryGap>)> {
-        let journal_error = match Box::pin(Self::open_commit_at(volume, selector)).await? {
+        let commit = Box::pin(Self::open_commit_at(volume, selector)).await?;
+        let is_manifest_lost = matches!(commit, CommitSelection::ManifestLost);
+        let (journal_error, loss_cause) = match commit {
             CommitSelection::Opened(reader, gap) => return Ok((reader, gap)),
-            CommitSelection::NotCovered | CommitSelection::Expired => None,
-            CommitSelection::Unreadable(error) => Some(error),
+            CommitSelection::NotCovered | CommitSelection::Expired => (None, None),
+            CommitSelection::ManifestLost => (None, Some("the manifest is lost or rolled back")),
+            CommitSelection::SegmentLost => (None, Some("a segment of the journal is missing")),
+            CommitSelection::Unreadable(error) => (Some(error), None),
         };
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let (points, current_version) = volume.read_points_and_sync_version().await?;
+            let (points, current) = volume.read_points_and_manifest().await?;
             let selection = volume.select_restore_point(&points, selector).await;
             let (index, end_time) =
                 selection.map_err(|error| journal_error.clone().unwrap_or(error))?;
@@ -173,17 +177,39 @@ impl Reader {
                 }
                 result => result?,
             };
-            let is_time_of_point = point.is_named_by(selector);
-            let sync_version = reader.get_head().snapshot.get_manifest().sync_version;
+            if point.is_named_by(selector) {
+                return Ok((reader, None));
+            }
+            let snapshot = reader.get_head().snapshot;
+            let sync_version = snapshot.get_manifest().sync_version;
+            let origin = snapshot.get_manifest().get_origin();
+            let is_reset =
+                current.as_ref().is_some_and(|m| m.check_no_reset_since(origin).is_err());
+            let loss_cause = loss_cause
+                .or(is_reset.then_some("a lost or rolled-back manifest has been replaced"));
+            let settings = &current.as_ref().unwrap_or(snapshot.get_manifest()).settings;
+            let mut journal_error = journal_error;
+            if let Some((cause, time)) = loss_cause.zip(end_time) {
+                let window = settings.get_commit_window();
+                match Box::pin(volume.check_lost_time(time, window, cause, &point)).await {
+                    Err(error @ Error::InvalidArgument(_)) => journal_error = Some(error),
+                    Err(error) => {
+                        reader.close().await;
+                        return Err(error);
+                    }
+                    Ok(()) => {}
+                }
+            }
             let gap = HistoryGap {
                 point: Some(point),
                 sync_version,
                 end_time,
                 next_point: points.get(index + 1).cloned(),
-                is_volume_idle: current_version == Some(sync_version),
+                is_volume_idle: !is_manifest_lost
+                    && current.is_some_and(|current| current.sync_version == sync_version),
                 journal_error,
             };
-            return Ok((reader, (!is_time_of_point).then_some(gap)));
+            return Ok((reader, Some(gap)));
         }
     }
 }
@@ -212,19 +238,42 @@ impl Volume {
     /// Returns the restore points, oldest version first. If there is none, it fails for a volume
     /// that is absent, has a damaged manifest, or has format 1.
     pub async fn list_history(&self) -> Result<Vec<RestorePoint>> {
-        Ok(self.read_points_and_sync_version().await?.0)
+        Ok(self.read_points_and_manifest().await?.0)
     }
 
-    /// Returns the result of [`Self::list_history`], and the manifest's last sync unless it is lost.
-    async fn read_points_and_sync_version(&self) -> Result<(Vec<RestorePoint>, Option<Version>)> {
+    /// Returns the result of [`Self::list_history`], and the manifest unless it is lost.
+    async fn read_points_and_manifest(&self) -> Result<(Vec<RestorePoint>, Option<Manifest>)> {
         // The manifest comes first, because its volume id selects the summary.
         let current = self.read_manifest_or_loss().await?;
-        let sync_version = current.as_ref().ok().map(|manifest| manifest.sync_version);
         let points = self.list_restore_points().await;
         if !points.as_ref().is_ok_and(|points| !points.is_empty()) {
-            current?.require_format_2("history")?;
+            current.as_ref().map_err(Error::clone)?.require_format_2("history")?;
         }
-        Ok((points?, sync_version))
+        Ok((points?, current.ok()))
+    }
+
+    /// Fails with [`Error::InvalidArgument`] if `time`, whose commit the journal has lost by `cause`, is within
+    /// the commit `window`. That promises the exact commit, which `point` need not have.
+    async fn check_lost_time(
+        self: &Arc<Self>,
+        time: SystemTime,
+        window: Duration,
+        cause: &str,
+        point: &RestorePoint,
+    ) -> Result<()> {
+        if window.is_zero() {
+            return Ok(());
+        }
+        let now = self.read_store_clock_as_reader().await?.estimate_time(self.get_time());
+        if now.duration_since(time).is_ok_and(|age| age > window) {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!(
+            "the commit window has lost the time {}, since {cause}; the last restore point before it can \
+             lack commits, and its time is {}",
+            format_time(time),
+            format_time(point.time)
+        )))
     }
 
     /// Returns an index of `points`, and the time that `selector` stands for unless it is `now`.

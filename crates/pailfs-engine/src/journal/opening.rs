@@ -22,6 +22,10 @@ pub(crate) enum CommitSelection {
     Opened(Reader, Option<HistoryGap>),
     /// The journal does not have that time, or the time names a restore point.
     NotCovered,
+    /// The manifest is lost or rolled back.
+    ManifestLost,
+    /// The oldest segments are missing, and no other has that time.
+    SegmentLost,
     /// Each selected version has expired before its lease was stored.
     Expired,
     /// The segment that has that time cannot be read.
@@ -161,8 +165,9 @@ impl Reader {
     ) -> Result<CommitSelection> {
         let (started_at, mut resolved_time) = (volume.get_time(), None);
         for _ in 0..MAX_SELECTION_ATTEMPTS {
-            let Some(journal) = list_journal_for(volume, selector).await? else {
-                return Ok(CommitSelection::NotCovered);
+            let journal = match list_journal_for(volume, selector).await? {
+                Ok(journal) => journal,
+                Err(selection) => return Ok(selection),
             };
             let time = match (resolved_time, selector) {
                 (Some(time), _) | (None, TimeSelector::Absolute(time)) => time,
@@ -179,6 +184,9 @@ impl Reader {
             };
             let manifest = match found {
                 Ok(Some(manifest)) => manifest,
+                Ok(None) if journal.names.iter().all(|name| name.first_version > journal.start) => {
+                    return Ok(CommitSelection::SegmentLost);
+                }
                 Ok(None) => return Ok(CommitSelection::NotCovered),
                 Err(error @ (Error::Corrupt { .. } | Error::Store(_))) => {
                     return Ok(CommitSelection::Unreadable(error));
@@ -208,23 +216,26 @@ impl Reader {
 async fn list_journal_for(
     volume: &Volume,
     selector: TimeSelector,
-) -> Result<Option<JournalListing>> {
+) -> Result<std::result::Result<JournalListing, CommitSelection>> {
     let has_commit = |head: &Manifest| match selector {
         TimeSelector::NOW => head.get_format() > Format::V1,
         _ => head.get_journal().is_some(),
     };
-    let head = volume.read_manifest_or_loss().await?.ok().filter(has_commit);
-    let Some(head) = head else { return Ok(None) };
+    let head = match volume.read_manifest_or_loss().await? {
+        Ok(head) if has_commit(&head) => head,
+        Ok(_) => return Ok(Err(CommitSelection::NotCovered)),
+        Err(_) => return Ok(Err(CommitSelection::ManifestLost)),
+    };
     let list_segments = volume.list_next_segments(head.get_origin());
     let (journal, history, segments) =
         try_join3(volume.list_journal(head), volume.read_history(), list_segments).await?;
     if history.list_restore_points().iter().any(|point| point.is_named_by(selector)) {
-        return Ok(None);
+        return Ok(Err(CommitSelection::NotCovered));
     }
     // Hundreds of readers cannot each read all leases. A command checks the other records too.
     let evidence = Evidence { history, segments, ..Evidence::default() };
     match volume.confirm_rollback(&journal.head, |head| evidence.check_manifest(head)).await {
-        Err(Error::RolledBack { .. }) => Ok(None),
-        result => result.map(|()| Some(journal)),
+        Err(Error::RolledBack { .. }) => Ok(Err(CommitSelection::ManifestLost)),
+        result => result.map(|()| Ok(journal)),
     }
 }
