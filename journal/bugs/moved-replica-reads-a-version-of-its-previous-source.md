@@ -1,4 +1,4 @@
-# A moved replica reads a version of its previous source
+# A moved replica read a version of its previous source
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,12 @@
 
 **Cause.** `find_source_version` continues into earlier series, and compares only the number.
 
-**Still open.** No fix was tried. Searching only the current series would refuse the versions from before a drill again. The manifest does not record the first number of the source's series, which would tell an ambiguous number from an earlier one.
+The replica's own numbers from before its first follower had the same effect.
 
-**Test.** The expected failure `test_moved_replica_reads_no_version_of_its_previous_source`.
+**Fix.** A number in the series of the last copied commit selects only files that were copied with that commit's series id. Other series stay readable, as after a drill or a failback.
+
+**Cost.** Replaced files with such a number need `at` with their time. That includes the source's versions from before `--discard-version`.
+
+**Limit.** A source that was itself promoted also has numbers in an earlier series, and the engine does not know those.
+
+**Test.** `test_reader_follows_a_replica_to_a_source_with_higher_versions` and `test_replaced_rows_meet_no_version_of_the_source`.

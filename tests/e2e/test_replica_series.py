@@ -7,6 +7,7 @@ import duckdb
 import pytest
 
 import pailfs
+from e2e.commands import run_expecting_error
 from e2e.replication import assert_refusal, insert_row
 from e2e.support import count_rows, get_daemon_pid, wait_until
 
@@ -42,6 +43,9 @@ def test_replaced_rows_meet_no_version_of_the_source(regions, writer):
     with pytest.raises(duckdb.Error, match="of another history"):
         count_rows(running_reader, min_version=writer.version)
     assert count_rows(regions.open_reader(), min_version=writer.version) == 1
+    replaced_version = f"--at-version={writer.version + 10}"
+    message = regions.run_command("verify", replaced_version, run=run_expecting_error)
+    assert "files that its follower has replaced" in message
 
 
 def test_reader_follows_a_replica_to_a_source_with_higher_versions(regions, writer, store):
@@ -63,6 +67,12 @@ def test_reader_follows_a_replica_to_a_source_with_higher_versions(regions, writ
     assert reader.execute("FROM prices", min_version=prices_version).fetchall() == [(99,)]
     tables = reader.wait_for_change(first_version).tables
     assert tables is None or "main.prices" in tables
+    # The replica has had this number only for the first source's files.
+    message = regions.run_command(
+        "verify", f"--at-version={first_version}", run=run_expecting_error
+    )
+    assert "files that its follower has replaced" in message
+    assert count_rows(regions.open_reader(at_version=second_version)) > 1
 
 
 def test_staleness_refers_to_the_source_from_the_takeover_on(regions, writer):

@@ -39,7 +39,7 @@ pub use manifest::{Manifest, ObjectRecord, Usage, WriterRecord};
 pub use named_snapshot::{NamedSnapshotRecord, NamedSnapshotState};
 pub use notices::TakeoverNotice;
 pub use older_writers::OlderWriters;
-pub use replication::{FollowerRecord, Replication, SourceCommit};
+pub use replication::{FollowerRecord, Replication, SERIES_LENGTH, SourceCommit};
 pub(crate) use settings::BRANCH_FEATURE;
 pub use settings::{FeatureRole, Features, PreviousMinAge, Settings};
 pub use snapshot_summary::{SnapshotSummary, SnapshotSummaryEntry};

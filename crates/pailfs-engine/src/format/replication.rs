@@ -8,6 +8,8 @@ use crate::{Error, Result, Version};
 
 /// The reader feature of a replica. An earlier reader would report its staleness without the lag.
 pub(super) const REPLICA_FEATURE: &str = "replica";
+/// The number of versions in a series. Only within one can two histories use the same number.
+pub const SERIES_LENGTH: u64 = 1_000_000_000_000;
 
 /// The manifest's record of the `copy --follow` that writes the volume, or that wrote it last.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
@@ -62,6 +64,12 @@ pub struct SourceCommit {
     /// source, which can use their numbers again.
     #[prost(fixed64, optional, tag = "10")]
     pub series_id: Option<u64>,
+}
+
+impl SourceCommit {
+    fn get_series_id(&self) -> u64 {
+        self.series_id.unwrap_or(self.source_id)
+    }
 }
 
 /// How current a replica is. Its follower replaces the record each second, by a conditional PUT.
@@ -130,8 +138,7 @@ impl Manifest {
     /// Identifies the history that [`Self::get_visible_version`] counts. It changes with a follower's first
     /// sync and with a promotion. A higher version with another id need not include a lower one.
     pub fn get_series_id(&self) -> u64 {
-        let commit = self.get_source_commit();
-        commit.map_or(self.volume_id.0, |commit| commit.series_id.unwrap_or(commit.source_id))
+        self.get_source_commit().map_or(self.volume_id.0, SourceCommit::get_series_id)
     }
 
     /// See [`Replication::is_replacing_series`].
@@ -166,6 +173,25 @@ impl Manifest {
     /// include the source's, which must not select the files that the volume had before.
     pub(crate) fn may_have_skipped(&self, version: Version) -> bool {
         version > self.sync_version && self.is_awaiting_first_copy()
+    }
+
+    /// Fails if `selected`, an earlier manifest that has had `version`, has files of another history than the
+    /// last source's, which can have that number too.
+    pub(crate) fn check_selected_history(&self, selected: &Self, version: Version) -> Result<()> {
+        let Some(Replication { source_url, commit: Some(commit), .. }) = &self.replication else {
+            return Ok(());
+        };
+        if version.0 / SERIES_LENGTH != commit.version / SERIES_LENGTH
+            || selected.get_source_commit().map(SourceCommit::get_series_id)
+                == Some(commit.get_series_id())
+        {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!(
+            "cannot read version {version}: the volume has not copied it from {source_url}, and has that \
+             number only for the files that its follower has replaced; select those by their time, which \
+             `pailfs history URL --commits` prints"
+        )))
     }
 
     /// Fails if the volume is a replica, which only its follower may write.

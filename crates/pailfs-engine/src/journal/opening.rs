@@ -102,6 +102,24 @@ impl Reader {
 
     /// Opens the files of `version`, from the journal, a restore point or a named snapshot.
     pub(crate) async fn open_commit(volume: &Arc<Volume>, version: Version) -> Result<Self> {
+        let mut head = None;
+        let reader = Self::find_commit(volume, version, &mut head).await?;
+        let snapshot = reader.get_head().snapshot;
+        if let Some(Err(error)) =
+            head.map(|head| head.check_selected_history(snapshot.get_manifest(), version))
+        {
+            reader.close().await;
+            return Err(error);
+        }
+        Ok(reader)
+    }
+
+    /// Opens the newest files that have had `version`. Sets `last_head` to the newest manifest that it has read.
+    async fn find_commit(
+        volume: &Arc<Volume>,
+        version: Version,
+        last_head: &mut Option<Manifest>,
+    ) -> Result<Self> {
         let (mut missing_error, mut head_origin) = (Error::LeaseExpired, None);
         for _ in 0..MAX_SELECTION_ATTEMPTS {
             let journal = match volume.read_manifest_or_loss().await? {
@@ -112,6 +130,7 @@ impl Reader {
                 }
             };
             head_origin = Some(journal.head.get_origin());
+            *last_head = Some(journal.head.clone());
             missing_error = Volume::report_missing_version(version, &journal);
             match journal.find_version(volume, version).await {
                 Ok(Some(manifest)) => match Self::open_journaled(volume, manifest).await? {
@@ -135,8 +154,9 @@ impl Reader {
         if head_origin.is_none_or(|origin| version > origin.version)
             && let Some(head) = volume.read_segment_after(head_origin).await?
             && let Some(found) =
-                volume.list_journal(head).await?.find_version(volume, version).await?
+                volume.list_journal(head.clone()).await?.find_version(volume, version).await?
         {
+            *last_head = Some(head);
             return Self::open_journaled(volume, found).await?.ok_or(missing_error);
         }
         Err(missing_error)
