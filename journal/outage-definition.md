@@ -26,8 +26,28 @@ These options were compared by reading the code, and the chosen ones ran in the 
 
 - The first request of a dormant reader in an outage waits 12 s, where it waited 0.6 s if connections were refused. A mount's `refresh` link waits as long, and its `latest` link for up to 3 s, once in each outage.
 - A replica's queries wait while its follower catches up. A killed follower is noticed after 12 s instead of 5 s.
-- A follower that can store no record for 12 s counts as stopped, whatever the cause. Its readers get the same replies if it is throttled as if it is dead, so they cannot tell these apart.
 - A follower of the previous release still reports its catch-up as an interruption.
+
+## A follower that can store no record
+
+An independent tester (a model) throttled a follower's PUTs, and its readers took the unchanged record for a stopped follower. The released manual promises answers while a follower is stopped or cut off,
+and a killed one leaves nothing but that unchanged record. So silence has to remain an outage, and throttling needs evidence of its own.
+
+| Option | Result |
+|---|---|
+| Silence is no outage | A killed follower would fail every query of its replica, against the manual |
+| The record reports the throttling | It needs a PUT, which is what fails |
+| Readers connect to the follower | It would decide every case in which they can reach it, but needs an open port on each follower, and a route to it |
+| Readers read the source | They have no credentials for it, and its commits do not show whether the follower runs |
+| The follower deletes its record | A late `If-None-Match` PUT could then bring back an earlier record, which breaks the bound on the clocks |
+| **After 8 s of silence, a reader renews its lease, and a throttled reply restarts the 12 s** | Chosen. S3, GCS and Azure throttle a prefix, a bucket or an account, so the reader gets the follower's replies. It needs nothing of the follower, which can have an earlier release |
+| **The follower deletes a marker after 2 s of deferred writes, and silence without it is no outage** | Chosen. It covers a limit on one client or one key, a full store, and readers without a lease. One admitted DELETE lasts for any duration, where records need a PUT in each 12 s |
+
+Throttling can end just before the reader's PUT, so an outage also needs an unchanged record 2 s after it. A healthy follower costs one more PUT a minute, and its readers nothing.
+A follower that ends while its marker is deleted makes the replica's queries wait, and then fail, until it is restarted or the replica is promoted.
+
+**What no reader can notice.** Suppose that the store refuses every write of the follower from one instant on, DELETEs too, and no write of the reader, or the reader may not write. The bucket's content and every reply to the reader are then
+those of a run in which the follower was killed at that instant. The manual requires an answer in that run, so the reader answers in both. `test_reader_notices_that_only_the_follower_is_throttled_completely` is the expected failure.
 
 ## Wrong guesses
 

@@ -10,3 +10,8 @@ After an undone drill, a reader whose daemon had restarted did the same with the
 **Cost.** If the numbers overlap, the first copy starts 15 s later.
 
 **Test.** `test_replaced_rows_meet_no_version_of_the_source` and `test_rows_of_a_drill_meet_no_version_of_the_source_after_a_daemon_restart`.
+
+**Still open: the time until a reader's next poll.** A reader answers `min_version` without a request. Between two polls, it has received the same bytes whether or not a follower has taken over meanwhile. Without the takeover,
+that number is the volume's own, and must be met. So it is met in both runs, unless each such request polls the store, which would add a round trip to every dashboard query and fail it in an outage.
+Announcing the takeover earlier only moves the interval to the announcement. The follower already waits out that interval before its first copy, so no wrong answer follows its first healthy status, outside an outage.
+`test_replaced_rows_meet_no_version_of_the_source_before_the_next_poll` is the expected failure.

@@ -8,6 +8,6 @@ the next restart made the production volume a replica of the drill, and discarde
 **Fix.** Commits of a promoted volume that the source lacks need `--discard-version` with the volume's version, or `--undo-promotion` with its promotion. A later promotion starts another series, so neither matches again.
 
 **Cost.** The second and later failbacks need one more option if they lose commits.
-A promoted volume that has no such commit and no running writer is still accepted. That state equals the last step of the documented failback, which must work without options.
+A promoted volume that has no such commit and no running writer needed [a further fix](forgotten-follower-takes-over-an-idle-volume.md).
 
 **Test.** `test_restarted_follower_keeps_the_commits_of_a_promoted_volume`.

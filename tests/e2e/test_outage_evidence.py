@@ -3,11 +3,13 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 import pailfs
 from e2e.commands import run_expecting_error
+from e2e.replication import insert_row
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
 from e2e.test_outage_end import read_version
@@ -67,6 +69,41 @@ def test_lag_of_a_follower_is_no_outage(regions, writer):
             with west.add_rule("error", client="reader", count=FAILED_REQUEST_COUNT) as rule:
                 rule.wait_until_triggered(FAILED_REQUEST_COUNT)
         assert row_count.result(60) == 200_001
+
+
+@pytest.mark.parametrize(
+    "filters",
+    [
+        [{"client": "follower", "method": "PUT"}],
+        [{"method": method} for method in ("PUT", "POST", "DELETE")],
+    ],
+    ids=["puts_of_the_follower", "all_writes"],
+)
+def test_follower_that_can_store_no_record_is_no_outage_until_it_is_killed(
+    regions, writer, filters
+):
+    west, follower = regions.stores["west"], regions.start_follower()
+    follower.wait_for_version(writer.version)
+    reader = regions.open_reader(idle_timeout=600)
+    assert count_rows(reader) == 1
+    with ThreadPoolExecutor() as pool:
+        with ExitStack() as stack:
+            for request_filter in filters:
+                stack.enter_context(west.add_rule("error", status=503, **request_filter))
+            version = insert_row(writer)
+            time.sleep(FRESHNESS_BOUND_SECONDS)
+            row_count = pool.submit(count_rows, reader)
+            with west.add_rule(
+                "delay_response", client="reader", key_contains="follower", delay_ms=1
+            ) as polls:
+                wait_until(lambda: row_count.done() or polls.get_status().triggered_count >= 10)
+        assert row_count.result(60) == 2
+    follower.wait_for_version(version)
+    wait_until(lambda: west.list_objects("volume/unthrottled"))
+    follower.kill()
+    with pytest.raises(pailfs.StaleSnapshotError, match="follower has stopped"):
+        count_rows(reader, min_version=insert_row(writer))
+    assert count_rows(reader) == 2
 
 
 def test_failure_of_azures_token_service_fails_no_request(monkeypatch):

@@ -158,6 +158,32 @@ def test_restarted_follower_keeps_the_commits_of_a_promoted_volume(regions, writ
     assert count_rows(regions.open_reader("east"), min_version=version) == 1
 
 
+def test_follower_of_a_completed_failback_does_not_take_over_an_idle_volume(regions, writer):
+    writer.close()
+    reverse = {"source": "west", "target": "east"}
+    switch_to(regions, regions.start_follower(), "west")
+    switch_to(regions, regions.start_follower("--replace", **reverse), "east")
+    follower = regions.start_follower()
+    follower.wait_for_version(regions.get_status("east")["version"])
+    # A supervisor restarts the follower of the failback, before and after a drill.
+    assert "itself a replica" in regions.start_follower("--replace", **reverse).wait_for_failure()
+    switch_to(regions, follower, "west")
+    with regions.open_writer() as drill_writer:
+        drill_version = insert_row(drill_writer)
+    for options in ([], ["--replace", "--fence-writer"]):
+        message = regions.start_follower(*options, **reverse).wait_for_failure()
+        assert "left from an earlier failback" in message
+    assert regions.get_status("east")["replica_of"] is None
+
+    options = re.search(r"--replace --undo-promotion \d+", message)[0].split()
+    follower = regions.start_follower(*options, **reverse)
+    follower.wait_for_version(drill_version)
+    switch_to(regions, follower, "east")
+    # The refusal applies to one promotion, so the next failback needs no option.
+    switch_to(regions, regions.start_follower(), "west")
+    switch_to(regions, regions.start_follower(**reverse), "east")
+
+
 def test_way_back_keeps_a_commit_that_the_source_has_lost_by_damage(regions, writer):
     follower, west = regions.start_follower(), regions.stores["west"]
     follower.wait_for_version(writer.version)

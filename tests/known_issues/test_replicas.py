@@ -1,6 +1,11 @@
-"""Damage that a follower does not detect."""
+"""What a follower or a replica's reader does not detect."""
+
+import time
+
+import pytest
 
 from e2e.replication import insert_row
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
 from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 from testkit.mount import run_pailfs
 
@@ -22,3 +27,31 @@ def test_restarted_follower_replaces_a_corrupt_object_of_its_replica(regions, ur
     result = regions.run_command("verify", run=run_pailfs)
     report_symptom_if("does not match its checksum" in result.stdout, result.stdout)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.emulator_only
+def test_reader_notices_that_only_the_follower_is_throttled_completely(regions, url, writer):
+    """The bucket's content and the reader's replies are those of a follower that was killed."""
+    regions.urls["east"] = url
+    regions.start_follower().wait_for_version(writer.version)
+    reader = regions.open_reader(idle_timeout=600)
+    with regions.stores["west"].add_rule("error", client="follower", status=503):
+        insert_row(writer)
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        report_symptom_if(count_rows(reader) == 1, "the answer lacks a commit")
+
+
+@pytest.mark.emulator_only
+def test_replaced_rows_meet_no_version_of_the_source_before_the_next_poll(regions, url, writer):
+    regions.urls["east"] = url
+    with regions.open_writer() as replaced:
+        replaced.execute("CREATE TABLE items AS SELECT 0::BIGINT AS id")
+        while insert_row(replaced) < writer.version + 2:
+            pass
+    reader = regions.open_reader(idle_timeout=600)
+    replaced_count = count_rows(reader)
+    with regions.stores["west"].add_rule("error", client="reader"):
+        follower = regions.start_follower("--replace")
+        wait_until(lambda: "overlap the source's" in follower.log_path.read_text())
+        row_count = count_rows(reader, min_version=writer.version)
+    report_symptom_if(row_count == replaced_count, "the answer has the replaced rows")

@@ -16,6 +16,8 @@ pub(crate) const WRITER_LOG_KEY: &str = "writers";
 pub const COPY_RECORD_KEY: &str = "copy";
 /// The [`FollowerRecord`](crate::format::FollowerRecord) of a replica.
 pub const FOLLOWER_RECORD_KEY: &str = "follower";
+/// The object that a replica's follower deletes while the store defers its writes.
+pub const UNTHROTTLED_KEY: &str = "unthrottled";
 pub(crate) const LOG_PREFIX: &str = "logs/";
 pub(crate) const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
@@ -81,6 +83,7 @@ pub(crate) fn is_fixed_key(key: &str) -> bool {
     [
         COPY_RECORD_KEY,
         FOLLOWER_RECORD_KEY,
+        UNTHROTTLED_KEY,
         MANIFEST_KEY,
         OWNER_KEY,
         LINEAGE_KEY,

@@ -155,6 +155,11 @@ impl Lease {
         Ok(())
     }
 
+    /// Stores the lease, even if it has the whole lease duration left.
+    pub async fn store_record(&self, store: &Store) -> Result<()> {
+        self.write_record(store, &mut *self.last_etag.lock().await).await
+    }
+
     /// Raises the lease to the oldest version in use, and records the outcome.
     pub async fn renew(&self) {
         let interval = self.volume.options.get_lease_renewal_interval();

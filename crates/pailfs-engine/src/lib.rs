@@ -69,7 +69,7 @@ pub use error::{Error, Result};
 pub use fetch::ReadClass;
 pub use history::RestorePoint;
 pub use ids::{ChunkKey, Epoch, FileId, Version};
-pub use keys::{COPY_RECORD_KEY, FOLLOWER_RECORD_KEY};
+pub use keys::{COPY_RECORD_KEY, FOLLOWER_RECORD_KEY, UNTHROTTLED_KEY};
 pub use lease::LeaseInfo;
 pub use lease_summary::LeaseSummary;
 pub use misses::detect_miss;
@@ -80,7 +80,7 @@ pub use pailfs_disk_cache::{
 };
 pub use pailfs_store::{Platform, Priority, SharedPriority};
 pub use peer_source::PeerSource;
-pub use reader::{Head, OutageEvidence, Reader, ReopenSource, retry_open};
+pub use reader::{Head, OutageEvidence, Reader, ReopenSource, WriteProbe, retry_open};
 pub use recovery::{LostManifest, StoredVersion, StoredVersions};
 pub use resources::SharedResources;
 pub use retained_chunks::CachePriority;

@@ -185,6 +185,14 @@ impl Store {
         self.executor.health.find_outage(min_duration).map(|error| error.to_string())
     }
 
+    /// Whether the store has been refusing a write for `min_duration`, by throttling or for lack of space.
+    pub fn is_deferring_writes(&self, min_duration: Duration) -> bool {
+        let error = self.executor.health.find_outage(min_duration);
+        error.is_some_and(|error| {
+            matches!(error, StoreError::Throttled(_)) || error.is_out_of_space()
+        })
+    }
+
     /// Returns whether a running control request has received a part of its body within `interval`.
     pub fn is_receiving_control_reply(&self, interval: Duration) -> bool {
         self.executor.downloads.has_control_progress(interval)

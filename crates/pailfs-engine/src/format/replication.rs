@@ -103,6 +103,14 @@ pub struct FollowerRecord {
     /// Why the follower does not keep the replica current. Readers then treat it as an outage.
     #[prost(string, optional, tag = "9")]
     pub interruption: Option<String>,
+    /// Whether the follower has stored [`UNTHROTTLED_KEY`](crate::UNTHROTTLED_KEY), so that the absence of
+    /// that object shows its throttling.
+    #[prost(bool, tag = "10")]
+    pub has_unthrottled_marker: bool,
+    /// The promotion after which a follower was started into this volume from its own replica. That follower
+    /// stores this, and has been left running if it starts again after the replica's promotion.
+    #[prost(uint64, optional, tag = "11")]
+    pub refused_promotion_version: Option<u64>,
 }
 
 impl TaggedRecord for FollowerRecord {

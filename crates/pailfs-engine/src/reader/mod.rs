@@ -21,6 +21,7 @@
 mod open_retries;
 mod poller;
 mod stored_reopen;
+mod write_probe;
 
 use std::mem::replace;
 use std::sync::Arc;
@@ -35,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::open_retries::retry_open;
 use self::poller::{PollState, Poller};
+pub use self::write_probe::WriteProbe;
 use crate::format::Manifest;
 use crate::lease::{Lease, LeaseHolder, LeaseTerm};
 pub use crate::reopen::ReopenSource;

@@ -10,14 +10,19 @@
 //! - The follower has an outage if its record reports one, or is unchanged for the duration of one.
 //!   Its lag is no evidence. Before its first copy, the volume has no version of the source that
 //!   could lag, and is treated as in an outage.
+//! - That duration starts again if the store throttles a write of this reader, or if the follower has
+//!   deleted [`UNTHROTTLED_KEY`]: a throttled follower can store no record either.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, FollowerRecord, Manifest};
-use pailfs_engine::{Error, FOLLOWER_RECORD_KEY, Head, OutageEvidence, Reader, Result, Volume};
-use pailfs_store::{MIN_OUTAGE_DURATION, RetryPolicy, StoreError};
+use pailfs_engine::{
+    Error, FOLLOWER_RECORD_KEY, Head, OutageEvidence, Reader, Result, UNTHROTTLED_KEY, Volume,
+    WriteProbe,
+};
+use pailfs_store::{MIN_OUTAGE_DURATION, RetryPolicy, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -32,6 +37,10 @@ const POLL_OVERLAP_DELAY: Duration = Duration::from_millis(1500);
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a caller waits for reloaded credentials, if the store refuses the polls.
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A follower has replaced its record this long after its throttling has ended.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(2);
+/// The polls of a record that has been unchanged for this long also check for throttling.
+const THROTTLING_CHECK_DELAY: Duration = Duration::from_secs(8);
 
 /// The follower's clock showed `follower_time` after the reader's showed `reader_time`.
 #[derive(Clone, Copy)]
@@ -56,20 +65,32 @@ struct WatchState {
     clock_bound: Option<ClockBound>,
     /// The last answered poll: when it was sent, and its record, unless that is missing or damaged.
     last_reply: Option<(Duration, Option<FollowerRecord>)>,
-    /// When the first poll with that record was answered.
+    /// When the first poll with that record was answered, or throttling was last detected.
     unchanged_since: Duration,
+    /// When the first check since then has found no throttling.
+    unthrottled_at: Option<Duration>,
     last_started_at: Option<Duration>,
     running_count: usize,
     store_error: Option<StoreError>,
 }
 
 impl WatchState {
+    fn restart_silence(&mut self, now: Duration) {
+        (self.unchanged_since, self.unthrottled_at) = (now, None);
+    }
+
+    /// Whether the last poll has shown that the follower stores no record, although it could.
+    fn is_silent(&self, polled_at: Duration) -> bool {
+        polled_at >= self.unchanged_since + MIN_OUTAGE_DURATION
+            && self.unthrottled_at.is_some_and(|time| polled_at >= time + RESUME_TIMEOUT)
+    }
+
     /// Records the reply, which has arrived at `now`, to a poll that was sent at `sent_at`.
     fn record_reply(&mut self, record: Option<FollowerRecord>, sent_at: Duration, now: Duration) {
         match &self.last_reply {
             Some((last_sent_at, _)) if *last_sent_at > sent_at => return,
             Some((_, last_record)) if *last_record == record => {}
-            _ => self.unchanged_since = now,
+            _ => self.restart_silence(now),
         }
         self.last_reply = Some((sent_at, record.clone()));
         let Some(record) = record else { return };
@@ -113,6 +134,7 @@ pub struct FollowerOutage {
 /// Polls the follower's record while the volume is a replica, and sends no request otherwise.
 pub(super) struct FollowerWatch {
     volume: Arc<Volume>,
+    write_probe: WriteProbe,
     state: Mutex<WatchState>,
     shutdown: CancellationToken,
 }
@@ -123,8 +145,12 @@ fn is_followed(manifest: &Manifest, confirmed_at: Duration) -> bool {
 }
 
 impl FollowerWatch {
-    pub fn new(volume: &Arc<Volume>, shutdown: CancellationToken) -> Arc<Self> {
-        Arc::new(Self { volume: volume.clone(), state: Mutex::default(), shutdown })
+    pub fn new(
+        volume: &Arc<Volume>,
+        write_probe: WriteProbe,
+        shutdown: CancellationToken,
+    ) -> Arc<Self> {
+        Arc::new(Self { volume: volume.clone(), write_probe, state: Mutex::default(), shutdown })
     }
 
     /// Returns the time as of which `manifest`, which was its volume's newest at `confirmed_at`,
@@ -142,9 +168,10 @@ impl FollowerWatch {
         let (polled_at, record) =
             state.last_reply.as_ref().filter(|_| is_followed(manifest, head.confirmed_at))?;
         let own_record = record.as_ref().filter(|record| record.writer_id == manifest.writer_id.0);
-        let is_silent = *polled_at >= state.unchanged_since + MIN_OUTAGE_DURATION;
         let cause = match own_record.and_then(|record| record.interruption.clone()) {
-            _ if is_silent => "the follower has stopped, or cannot reach the replica".to_owned(),
+            _ if state.is_silent(*polled_at) => {
+                "the follower has stopped, or cannot reach the replica".to_owned()
+            }
             _ if manifest.is_awaiting_first_copy() => {
                 "the follower has copied no version yet".into()
             }
@@ -175,17 +202,48 @@ impl FollowerWatch {
     }
 
     async fn run_poll(self: Arc<Self>, sent_at: Duration) {
-        let policy = RetryPolicy::persist_for(Duration::ZERO);
-        let reply =
-            self.volume.get_store().with_retry_policy(policy).get(FOLLOWER_RECORD_KEY).await;
+        let result = self.poll_record(sent_at).await;
         let mut state = self.state.lock();
         state.running_count -= 1;
-        state.store_error = reply.as_ref().err().cloned();
-        if let Ok(object) = reply {
-            let record =
-                object.and_then(|object| Envelope::decode(FOLLOWER_RECORD_KEY, &object.body).ok());
-            state.record_reply(record, sent_at, self.volume.get_time());
+        state.store_error = result.err();
+    }
+
+    async fn poll_record(&self, sent_at: Duration) -> pailfs_store::Result<()> {
+        let policy = RetryPolicy::persist_for(Duration::ZERO);
+        let store = self.volume.get_store().with_retry_policy(policy);
+        let object = store.get(FOLLOWER_RECORD_KEY).await?;
+        let record =
+            object.and_then(|object| Envelope::decode(FOLLOWER_RECORD_KEY, &object.body).ok());
+        self.check_throttling(&store, &record, sent_at).await?;
+        self.state.lock().record_reply(record, sent_at, self.volume.get_time());
+        Ok(())
+    }
+
+    /// Records whether throttling can explain that a poll at `sent_at` has returned `record` again.
+    async fn check_throttling(
+        &self,
+        store: &Store,
+        record: &Option<FollowerRecord>,
+        sent_at: Duration,
+    ) -> pailfs_store::Result<()> {
+        let is_due = |state: &WatchState| {
+            state.last_reply.as_ref().is_some_and(|(_, last_record)| last_record == record)
+                && sent_at >= state.unchanged_since + THROTTLING_CHECK_DELAY
+        };
+        if !is_due(&self.state.lock()) {
+            return Ok(());
         }
+        let has_marker = record.as_ref().is_some_and(|record| record.has_unthrottled_marker);
+        let needs_probe = self.state.lock().unthrottled_at.is_none();
+        let is_throttled = (has_marker && store.get_optional(UNTHROTTLED_KEY).await?.is_none())
+            || (needs_probe && self.write_probe.detect_throttling().await);
+        let (mut state, now) = (self.state.lock(), self.volume.get_time());
+        if is_throttled {
+            state.restart_silence(now);
+        } else if needs_probe && is_due(&state) {
+            state.unthrottled_at.get_or_insert(now);
+        }
+        Ok(())
     }
 
     /// Returns `head`, or a later one of `reader`, that includes the source's syncs before

@@ -135,6 +135,8 @@ impl SnapshotSet {
         prefetcher: Prefetcher,
     ) -> Result<Arc<Self>> {
         let (head, shutdown) = (reader.get_head(), CancellationToken::new());
+        let follower_watch =
+            FollowerWatch::new(volume, reader.create_write_probe(), shutdown.clone());
         let set = Arc::new(Self {
             volume: volume.clone(),
             reader,
@@ -142,7 +144,7 @@ impl SnapshotSet {
             reopening: tokio::sync::Mutex::default(),
             prefetcher: Arc::new(prefetcher),
             outage: OutageState::default(),
-            follower_watch: FollowerWatch::new(volume, shutdown.clone()),
+            follower_watch,
             shutdown: shutdown.drop_guard(),
         });
         if let Err(error) = set.adopt_snapshot(head.snapshot, head.confirmed_at) {

@@ -2,14 +2,22 @@
 //!
 //! A supervisor restarts a follower with its old options. So `may_replace` alone discards no commit of a
 //! promoted volume, and none that the source has lost: an option must name the version or the promotion.
+//!
+//! The manifests cannot show whether a follower into a promoted volume begins a failback, or is left from the last
+//! one. But only the latter is also started while its source is that volume's replica, so it records that refusal.
 
 use pailfs_duckdb::version_series::is_same_series;
-use pailfs_engine::format::{Format, Manifest, SourceCommit};
-use pailfs_engine::{Ancestry, Error, Result, Snapshot, Version, Volume};
+use pailfs_engine::format::{Envelope, FollowerRecord, Format, Manifest, SourceCommit};
+use pailfs_engine::{Ancestry, Error, FOLLOWER_RECORD_KEY, Result, Snapshot, Version, Volume};
+use pailfs_store::{Condition, Object};
 
 use super::FollowOptions;
 use crate::transfer::CopySource;
 use crate::transfer::copy::{has_location_of, refuse_followed_source};
+
+// The engine cannot depend on the crate that defines the series.
+const _: () =
+    assert!(pailfs_engine::format::SERIES_LENGTH == pailfs_duckdb::version_series::SERIES_LENGTH);
 
 const RECREATED_SOURCE_CAUSE: &str =
     "the volume that was last copied has been deleted, and the source's URL has another";
@@ -22,6 +30,33 @@ pub(super) fn refuse_replica_source(source: &Manifest) -> Result<()> {
             state.source_url
         )))
     })
+}
+
+fn decode_record(object: Option<&Object>) -> FollowerRecord {
+    let record = object.and_then(|object| Envelope::decode(FOLLOWER_RECORD_KEY, &object.body).ok());
+    record.unwrap_or_default()
+}
+
+/// Sets [`FollowerRecord::refused_promotion_version`] in `target`, if that is promoted and `source` is its replica.
+pub(super) async fn record_refused_cycle(source: &Manifest, target: &Volume) -> Result<()> {
+    let Some(commit) = source.get_source_commit() else { return Ok(()) };
+    // This read comes first, so that the PUT cannot replace the record of a later follower.
+    let object = target.get_store().get_optional(FOLLOWER_RECORD_KEY).await?;
+    let manifest = match target.read_manifest().await {
+        Err(Error::VolumeNotFound) => return Ok(()),
+        result => result?.0,
+    };
+    let version =
+        manifest.get_promotion_version().filter(|_| manifest.volume_id.0 == commit.source_id);
+    let record = decode_record(object.as_ref());
+    if version.is_some() && record.refused_promotion_version != version {
+        let body = FollowerRecord { refused_promotion_version: version, ..record }.encode();
+        target
+            .get_store()
+            .put_if(FOLLOWER_RECORD_KEY, body, Condition::from_object(object))
+            .await?;
+    }
+    Ok(())
 }
 
 /// Returns the commit that the promotion of `manifest` has kept, if that is a commit of `source`.
@@ -59,6 +94,8 @@ pub(super) struct Admission<'a> {
     /// Set if the source was promoted, and can have lost that version by damage. An error concerns only the
     /// way back.
     promotion_loss: Result<Option<Ancestry>>,
+    /// The target's [`FollowerRecord::refused_promotion_version`], if the source was promoted.
+    refused_promotion_version: Option<u64>,
     options: &'a FollowOptions,
 }
 
@@ -69,11 +106,15 @@ impl<'a> Admission<'a> {
         options: &'a FollowOptions,
     ) -> Result<Self> {
         let copy = CopySource::open(source.clone(), target, options.may_replace).await?;
-        let promotion_loss = match source.get_manifest().get_promotion_version() {
-            Some(version) => source.get_volume().find_loss(Version(version)).await,
-            None => Ok(None),
+        let (promotion_loss, record) = match source.get_manifest().get_promotion_version() {
+            Some(version) => (
+                source.get_volume().find_loss(Version(version)).await,
+                target.get_store().get_optional(FOLLOWER_RECORD_KEY).await?,
+            ),
+            None => (Ok(None), None),
         };
-        Ok(Self { source, copy, promotion_loss, options })
+        let FollowerRecord { refused_promotion_version, .. } = decode_record(record.as_ref());
+        Ok(Self { source, copy, promotion_loss, refused_promotion_version, options })
     }
 
     /// Accepts a manifest whose files the follower may replace.
@@ -127,18 +168,26 @@ impl<'a> Admission<'a> {
         )))
     }
 
-    /// Accepts a promoted target only if the source has followed it since, or an option names its promotion
+    /// Accepts a promoted target only if the source has followed it since without a refused cycle, or an option names its promotion
     /// or its version. `kept_commit` is the target's commit with which the source was promoted.
     fn check_promotion(&self, target: &Manifest, kept_commit: Option<&SourceCommit>) -> Result<()> {
         let Some(replication) = &target.replication else { return Ok(()) };
         let Some(version) = replication.promotion_version else { return Ok(()) };
         let has_source_moved_on = kept_commit
             .is_some_and(|kept| is_same_series(kept.version, version) && kept.version >= version);
-        if has_source_moved_on
+        let was_refused = self.refused_promotion_version == Some(version);
+        if (has_source_moved_on && !was_refused)
             || self.options.undone_promotion == Some(version)
             || self.options.may_discard_version(target.sync_version.0)
         {
             return Ok(());
+        }
+        if has_source_moved_on {
+            return Err(Error::InvalidArgument(format!(
+                "the target was promoted, and a follower from this source was already started while that was \
+                 the target's replica, so it can be left from an earlier failback; remove it from its \
+                 supervisor, or pass --replace --undo-promotion {version} to make the target a replica"
+            )));
         }
         Err(Error::InvalidArgument(format!(
             "the target was promoted, and no longer follows {}; to discard its commits and follow \

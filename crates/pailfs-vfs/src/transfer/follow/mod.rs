@@ -20,6 +20,7 @@ mod changes;
 mod damage;
 mod record;
 mod status;
+mod throttling;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -34,12 +35,15 @@ use pailfs_engine::{
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use self::admission::{Admission, find_kept_commit, is_replacing_series, refuse_replica_source};
+use self::admission::{
+    Admission, find_kept_commit, is_replacing_series, record_refused_cycle, refuse_replica_source,
+};
 use self::changes::publish_changes;
 use self::damage::DamageMonitor;
 use self::record::RecordWriter;
 use self::status::{FollowerProgress, Interruption};
 pub use self::status::{FollowerState, FollowerStatus};
+use self::throttling::UnthrottledMarker;
 use super::copy::{check_continuation, has_location_of, list_source_versions};
 use super::promotion::skip_to_later_series;
 use super::replace::ReplacedVersion;
@@ -106,6 +110,7 @@ pub struct Follower {
     session: Mutex<Session>,
     progress: Mutex<FollowerProgress>,
     damage: DamageMonitor,
+    marker: Arc<UnthrottledMarker>,
 }
 
 impl Follower {
@@ -159,6 +164,7 @@ impl Follower {
             session,
             progress,
             damage: DamageMonitor::default(),
+            marker: Arc::default(),
         }
     }
 
@@ -170,6 +176,14 @@ impl Follower {
 
     /// Follows the source through outages of any duration, and returns the first permanent error.
     pub async fn run(&self) -> Error {
+        tokio::select! {
+            biased;
+            error = self.run_sessions() => error,
+            never = self.marker.delete_while_throttled(self.target.get_store()) => match never {},
+        }
+    }
+
+    async fn run_sessions(&self) -> Error {
         loop {
             let Err(error) = Box::pin(self.run_session()).await;
             if !self.is_retryable(&error) {
@@ -220,10 +234,10 @@ impl Follower {
     }
 
     async fn run_session(&self) -> Result<Infallible> {
-        let reader = Arc::new(Reader::open_if(&self.source, refuse_replica_source).await?);
+        let reader = Arc::new(Box::pin(self.open_source()).await?);
         self.session.lock().reader = Some(reader.clone());
         let writer = Box::pin(self.open_target(reader.get_head().snapshot)).await?;
-        let records = Arc::new(RecordWriter::new(writer));
+        let records = Arc::new(RecordWriter::new(writer, self.marker.clone()));
         self.session.lock().records = Some(records.clone());
         self.progress.lock().confirmation = None;
         tokio::select! {
@@ -234,6 +248,19 @@ impl Follower {
             result = Box::pin(self.damage.check_periodically(&records.writer)) => result,
             result = records.store_periodically(&self.progress, &reader) => result,
         }
+    }
+
+    async fn open_source(&self) -> Result<Reader> {
+        let opened = Reader::open_if(&self.source, refuse_replica_source).await;
+        if let Err(Error::InvalidArgument(_)) = opened {
+            let record = async {
+                record_refused_cycle(&self.source.read_manifest().await?.0, &self.target).await
+            };
+            if let Err(error) = record.await {
+                tracing::warn!(%error, "cannot record in the target that this follower was refused");
+            }
+        }
+        opened
     }
 
     async fn open_target(&self, snapshot: Snapshot) -> Result<Writer> {

@@ -4,6 +4,7 @@
 //! numbers, and a fenced follower never replaces a record of its successor.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, FollowerRecord};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::status::FollowerProgress;
+use super::throttling::UnthrottledMarker;
 
 /// Some stores accept only one write a second to a key.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,15 +22,17 @@ const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 /// The replica's writer, and the state of its records.
 pub(super) struct RecordWriter {
     pub writer: Writer,
+    marker: Arc<UnthrottledMarker>,
     /// The last record that was sent, with the last acknowledgement, and the condition of the next.
     state: Mutex<(FollowerRecord, Condition)>,
 }
 
 impl RecordWriter {
-    pub fn new(writer: Writer) -> Self {
+    pub fn new(writer: Writer, marker: Arc<UnthrottledMarker>) -> Self {
         let writer_id = writer.get_snapshot().get_manifest().writer_id.0;
-        let record = FollowerRecord { writer_id, ..FollowerRecord::default() };
-        Self { writer, state: Mutex::new((record, Condition::IfAbsent)) }
+        let record =
+            FollowerRecord { writer_id, has_unthrottled_marker: true, ..FollowerRecord::default() };
+        Self { writer, marker, state: Mutex::new((record, Condition::IfAbsent)) }
     }
 
     pub async fn store_periodically(
@@ -48,6 +52,8 @@ impl RecordWriter {
         let volume = self.writer.get_snapshot().get_volume().clone();
         let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
         let store = volume.get_store().with_retry_policy(policy);
+        let last_record = self.state.lock().0.clone();
+        self.marker.store_if_due(&store, &last_record).await?;
         loop {
             let (body, condition, is_interrupted) = {
                 let (record, condition) = &mut *self.state.lock();
