@@ -1,5 +1,6 @@
 //! A reader remembers the refusal of the manifest, whatever happens to its read of the owner record.
 
+#[expect(dead_code, reason = "each test target uses a part of it")]
 mod common;
 
 use std::ops::Range;
