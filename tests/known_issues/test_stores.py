@@ -1,49 +1,16 @@
 """Open bugs that depend on the kind of store, or on the source of its credentials."""
 
 import json
-import signal
 
 import pytest
 
-from e2e.commands import generate_database_bytes, run_successfully
-from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
 from e2e.test_secrets import S3_NAMES, connection, secret_directory, store_secret  # noqa: F401
 from known_issues.symptoms import KNOWN_ISSUE, report_matching_error, report_symptom_if
 from testkit.aws_mocks import MockServer, TokenService
-from testkit.mount import run_pailfs
 from testkit.store import Store
 
 # ruff: noqa: F811
 pytestmark = KNOWN_ISSUE
-
-FATAL_FSYNC_SOURCE = """#include <signal.h>
-    int fsync(int descriptor) {
-        struct stat status;
-        if (fstat(descriptor, &status) == 0 && status.st_size > 500000) raise(SIGKILL);
-        return syscall(SYS_fsync, descriptor); }"""
-
-
-@pytest.fixture
-def source_path(tmp_path):
-    """A file of 1 MiB that does not compress."""
-    path = tmp_path / "x.duckdb"
-    path.write_bytes(generate_database_bytes(4))
-    return path
-
-
-def test_delete_removes_the_upload_of_a_killed_process_from_a_directory(
-    source_path, preload_fault, monkeypatch, tmp_path
-):
-    volume = tmp_path / "volume"
-    monkeypatch.setitem(FAULT_LIBRARIES, "fatal_fsync", FATAL_FSYNC_SOURCE)
-    preload_fault("fatal_fsync")
-    assert run_pailfs("import", source_path, volume.as_uri()).returncode == -signal.SIGKILL
-    monkeypatch.delenv("LD_PRELOAD")
-    run_successfully("delete", volume.as_uri(), "--yes")
-    sample = source_path.read_bytes()[100_000:100_032]
-    paths = [path for path in volume.rglob("*") if path.is_file() and sample in path.read_bytes()]
-    report_symptom_if(any(".pailfs-staging" in path.parts for path in paths), f"data is in {paths}")
-    assert not paths
 
 
 def test_expired_keys_of_a_credential_chain_secret_are_renewed(
