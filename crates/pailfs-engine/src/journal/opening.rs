@@ -256,6 +256,7 @@ async fn list_journal_for(
     let evidence = Evidence { history, segments, ..Evidence::default() };
     match volume.confirm_rollback(&journal.head, |head| evidence.check_manifest(head)).await {
         Err(Error::RolledBack { .. }) => Ok(Err(CommitSelection::ManifestLost)),
-        result => result.map(|()| Ok(journal)),
+        Err(error) => Err(error),
+        Ok(()) => Ok(Ok(journal)),
     }
 }
