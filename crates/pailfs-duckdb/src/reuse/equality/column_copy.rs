@@ -1,5 +1,7 @@
 //! One column of one row group, in the order of an index.
 
+use std::cell::LazyCell;
+
 use super::packed_integers::{PackedIntegers, fit_line, subtract_line};
 use super::{ColumnValues, Dictionary, Match, RowIndex};
 
@@ -13,19 +15,45 @@ pub struct ColumnCopy {
     dictionary: Dictionary,
 }
 
+/// Packs `offsets` from the minimum of `range`, which are in the order of the rows, in the order of
+/// `rows`. Cache misses dominate that, so `T` is narrow, and the random reads have their own loop.
+fn pack_by_position<T: Copy + Into<u64>>(
+    range: (i64, u64),
+    offsets: impl Iterator<Item = T>,
+    rows: &[u32],
+) -> PackedIntegers {
+    let by_row: Vec<T> = offsets.collect();
+    let by_position: Vec<T> = rows.iter().map(|&row| by_row[row as usize]).collect();
+    let values = by_position.iter().map(|&offset| range.0.wrapping_add_unsigned(offset.into()));
+    PackedIntegers::with_range(range, values)
+}
+
 impl ColumnCopy {
     /// `column` must have the rows from which `index` was built.
     pub fn new(mut column: ColumnValues, index: &RowIndex) -> Self {
         let is_null = column.fill_nulls();
         let (slope, range) = fit_line(&column.integers);
-        let rows = index.rows.iterate_values();
-        let get_residual = |row| subtract_line(column.integers[row as usize], slope, row);
-        let null_flags = rows.clone().map(|row| is_null[row as usize].into());
+        let rows = LazyCell::new(|| index.rows.unpack_values());
+        let offsets = (column.integers.iter().zip(0..)).map(|(&value, row)| {
+            subtract_line(value, slope, row).wrapping_sub(range.0).cast_unsigned()
+        });
+        let residuals = match range.1 {
+            0 => PackedIntegers::with_range(
+                range,
+                std::iter::repeat_n(range.0, index.rows.count_values()),
+            ),
+            1..=0xFFFF => pack_by_position(range, offsets.map(|offset| offset as u16), &rows),
+            0x1_0000..=0xFFFF_FFFF => {
+                pack_by_position(range, offsets.map(|offset| offset as u32), &rows)
+            }
+            _ => pack_by_position(range, offsets, &rows),
+        };
+        let list_null_flags = || rows.iter().map(|&row| is_null[row as usize].into());
         Self {
-            residuals: PackedIntegers::with_range(range, rows.map(get_residual)),
+            residuals,
             slope,
             null_flags: (!column.null_rows.is_empty())
-                .then(|| PackedIntegers::with_range((0, 1), null_flags)),
+                .then(|| PackedIntegers::with_range((0, 1), list_null_flags())),
             dictionary: column.dictionary.shrink(false),
         }
     }

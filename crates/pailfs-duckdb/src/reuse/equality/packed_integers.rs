@@ -53,16 +53,21 @@ impl PackedIntegers {
         let width = u64::BITS - distance.leading_zeros();
         let width = if width > MAX_UNALIGNED_WIDTH { u64::BITS } else { width };
         let length = values.len();
-        let mut bytes = vec![0; length * width as usize / 8 + size_of::<u64>()];
-        // `word` has the bits that start at `byte_index`. A store for each value needs no branch.
-        let (mut word, mut bit_count, mut byte_index) = (0_u64, 0, 0);
+        let mut bytes = Vec::with_capacity((length * width as usize / 64 + 2) * size_of::<u64>());
+        // `word` has the `bit_count` bits that follow `bytes`.
+        let (mut word, mut bit_count) = (0_u64, 0);
         for value in values.take(if width == 0 { 0 } else { length }) {
-            word |= value.wrapping_sub(minimum).cast_unsigned() << bit_count;
-            bytes[byte_index..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
-            let byte_count = (bit_count + width) / 8;
-            (word, bit_count) = (word.unbounded_shr(byte_count * 8), (bit_count + width) % 8);
-            byte_index += byte_count as usize;
+            let offset = value.wrapping_sub(minimum).cast_unsigned();
+            word |= offset << bit_count;
+            bit_count += width;
+            if bit_count >= u64::BITS {
+                bytes.extend_from_slice(&word.to_le_bytes());
+                bit_count -= u64::BITS;
+                word = offset.unbounded_shr(width - bit_count);
+            }
         }
+        bytes.extend_from_slice(&u128::from(word).to_le_bytes());
+        bytes.truncate(length * width as usize / 8 + size_of::<u64>());
         Self { bytes: bytes.into(), minimum, slope: 0, width, length }
     }
 
@@ -85,8 +90,13 @@ impl PackedIntegers {
         (start < self.length && self.get_value(start) == value).then_some(start)
     }
 
-    pub fn iterate_values(&self) -> impl ExactSizeIterator<Item = i64> + Clone {
-        (0..self.length).map(|index| self.get_value(index))
+    /// Returns all values, which must be in the range of `u32`.
+    pub fn unpack_values(&self) -> Vec<u32> {
+        (0..self.length).map(|index| self.get_value(index) as u32).collect()
+    }
+
+    pub fn count_values(&self) -> usize {
+        self.length
     }
 
     pub fn count_bytes(&self) -> usize {
