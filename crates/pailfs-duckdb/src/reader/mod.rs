@@ -25,6 +25,7 @@ mod follower;
 mod freshness;
 mod lookup_usage;
 mod outage;
+mod pacer;
 mod replay_monitor;
 mod replica_files;
 mod replica_limit;
@@ -73,7 +74,9 @@ pub trait ReplicaHost: Send + Sync {
     /// Replays the WAL of the replica's files. Returns the replayed bytes.
     fn replay_wal(&self, id: u64) -> Result<u64>;
 
-    /// Loads what recent queries have used into the replica `id`, until `should_stop`.
+    /// Loads what recent queries have used into the replica `id`, until `should_stop`. That can
+    /// pause the thread, so it is called between steps of about a millisecond, and without a lock
+    /// that a request takes.
     fn warm_up_replica(&self, id: u64, should_stop: &dyn Fn() -> bool);
 
     /// Sends the daemon the blocks of the replica `id` that belong to the resident set, if they are due.

@@ -9,10 +9,13 @@ use pailfs_client::{Error, ErrorKind, run_with_wait_check};
 
 use super::clock::read_clock;
 use super::follower::{CHECK_INTERVAL, State};
+use super::pacer::Pacer;
 use super::{Follower, ReplicaHost};
 
 /// A warm-up ends when the current version has this staleness. A later round continues it.
 const MAX_WARM_UP_STALENESS: Duration = Duration::from_secs(4);
+/// A warm-up gives way to other threads until the current version has this staleness.
+const MAX_PAUSE_STALENESS: Duration = Duration::from_secs(3);
 /// The wait for a new checkpoint's blocks ends when the current version has this staleness.
 pub(super) const MAX_PRELOAD_STALENESS: Duration = Duration::from_millis(2500);
 
@@ -36,8 +39,12 @@ impl Follower {
             Ok(())
         };
         if self.state.lock().replicas.current.is_some() {
-            let run_warm_up = || host.warm_up_replica(id, &|| self.should_stop_warm_up());
-            run_with_wait_check(Box::new(check_wait), run_warm_up);
+            let pacer = Pacer::new();
+            let should_stop = || {
+                pacer.finish_step(|| self.find_allowed_delay(MAX_PAUSE_STALENESS));
+                self.should_stop_warm_up()
+            };
+            run_with_wait_check(Box::new(check_wait), || host.warm_up_replica(id, &should_stop));
         }
     }
 
@@ -46,27 +53,28 @@ impl Follower {
         !is_delay_allowed(&state) || get_served_staleness(&state) > MAX_WARM_UP_STALENESS
     }
 
-    /// Waits until the daemon has the blocks of the replica `id` that recent queries would read.
-    /// See journal/checkpoint-preload.md.
-    pub(super) fn preload_blocks(&self, host: &dyn ReplicaHost, id: u64) {
-        let mut is_sent = false;
-        while let Some(timeout) = self.find_preload_timeout() {
-            if !is_sent {
-                is_sent = host.send_resident_blocks(id);
-            } else if self.source.get_session().call_daemon(&Request::WaitForPreloads { timeout })
-                != Ok(false)
-            {
-                return;
-            }
-        }
+    /// Warms up the replica `id` of a new checkpoint, while the daemon downloads the blocks that
+    /// recent queries would read, and waits for those. See journal/checkpoint-preload.md.
+    pub(super) fn prepare_checkpoint(self: &Arc<Self>, host: &dyn ReplicaHost, id: u64) {
+        while self.find_preload_timeout().is_some() && !host.send_resident_blocks(id) {}
+        self.warm_up_replica(host, id);
+        while let Some(timeout) = self.find_preload_timeout()
+            && self.source.get_session().call_daemon(&Request::WaitForPreloads { timeout })
+                == Ok(false)
+        {}
     }
 
     /// Returns how long the next wait may take, or `None` if the new replica must be served now.
     fn find_preload_timeout(&self) -> Option<Duration> {
+        let remaining = self.find_allowed_delay(MAX_PRELOAD_STALENESS);
+        (!remaining.is_zero()).then(|| remaining.min(CHECK_INTERVAL))
+    }
+
+    /// Returns the time until the current version has `staleness_limit`, or 0 if a request waits.
+    fn find_allowed_delay(&self, staleness_limit: Duration) -> Duration {
         let state = self.state.lock();
-        let staleness = get_served_staleness(&state);
-        let remaining =
-            MAX_PRELOAD_STALENESS.min(self.options.max_staleness).saturating_sub(staleness);
-        (is_delay_allowed(&state) && !remaining.is_zero()).then(|| remaining.min(CHECK_INTERVAL))
+        let limit = staleness_limit.min(self.options.max_staleness);
+        let remaining = limit.saturating_sub(get_served_staleness(&state));
+        if is_delay_allowed(&state) { remaining } else { Duration::ZERO }
     }
 }

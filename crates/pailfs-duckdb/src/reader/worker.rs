@@ -283,11 +283,14 @@ impl Worker {
         self.wait_for_outdated_standbys(&checkpoint);
         self.release_unneeded(false);
         let standby = self.wait_for_standby(&checkpoint);
+        let last_replica_id = self.next_replica_id;
         let (result, report) =
             record_replay(step.get_known_position(), || self.advance_replica(standby, &snapshot));
         let Some(replica) = result? else { return Ok(()) };
         if !is_incremental {
-            self.follower.preload_blocks(&*self.host, replica.id);
+            self.follower.prepare_checkpoint(&*self.host, replica.id);
+        } else if replica.id > last_replica_id {
+            self.follower.warm_up_replica(&*self.host, replica.id);
         }
         self.recorded_version = Some(step.finish(&self.follower.change_log, report));
         self.checkpoint = replica.checkpoint.clone();
@@ -406,7 +409,6 @@ impl Worker {
         let wal_bytes = (self.host.open_replica(id, files.clone()))
             .and_then(|wal_bytes| files.finish_replay(wal_bytes).map(|()| wal_bytes))
             .inspect_err(|_| self.host.close_replica(id))?;
-        self.follower.warm_up_replica(&*self.host, id);
         self.follower.state.lock().status.open_count += 1;
         let (version, checkpoint) = (snapshot.get_info().version, files.get_checkpoint());
         let last_used_at = read_clock();
