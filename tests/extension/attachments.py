@@ -74,6 +74,14 @@ def pause_daemon(connection):
         os.kill(pid, signal.SIGCONT)
 
 
+def run_without_a_waiting_request(reader, writer, statements):
+    """A request that waits for a checkpoint would end its warm-up."""
+    with pause_daemon(reader):
+        writer.execute(statements)
+    [version] = fetch_row(writer, "SELECT pailfs_version('db')")
+    wait_until(lambda: fetch_row(reader, "SELECT pailfs_version('db')")[0] >= version)
+
+
 def commit_keys(writer, key_count, *, has_only_rows=False):
     """Commits `key_count` keys, and the new total. Only the UPDATE's replay reads old blocks.
 

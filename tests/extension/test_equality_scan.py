@@ -1,13 +1,17 @@
 """Indexes and column copies answer equality filters, and never change an answer or its order."""
 
+import itertools
+
 import duckdb
 import pytest
 
+from e2e.support import wait_until
 from extension.attachments import (  # noqa: F401
     create_attach_function,
     fetch_row,
     get_status,
     pause_daemon,
+    run_without_a_waiting_request,
     wait_for_writer,
 )
 
@@ -174,6 +178,55 @@ def test_entries_survive_a_checkpoint_that_rewrites_another_column(reader, items
     items_writer.execute("UPDATE items SET ratio = 0 WHERE id % 1000 = 0; CHECKPOINT")
     wait_for_writer(reader, items_writer)
     assert (get_counters(reader)["entry_count"], count_row_groups(reader, query)) == expected
+
+
+def test_checkpoint_has_the_used_entries_before_its_first_query(reader, items_writer):
+    query = "SELECT sum(amount), max(label) FROM items WHERE tenant = 7"
+    starts = itertools.count(ROW_COUNT, 2 * ROW_GROUP_ROWS)
+
+    def run_checkpoint():
+        build_entries(reader, query)
+        start = next(starts)
+        changes = f"""UPDATE items SET amount = amount + 1, label = NULL WHERE id % 1000 = 57;
+            UPDATE items SET tenant = 7 WHERE id % 9000 = {start // ROW_GROUP_ROWS};
+            INSERT INTO items {build_rows(start, start + 2 * ROW_GROUP_ROWS)}; CHECKPOINT"""
+        run_without_a_waiting_request(reader, items_writer, changes)
+        entry_count = get_counters(reader)["entry_count"]
+        first_counts = count_row_groups(reader, query)
+        assert fetch_row(reader, query) == fetch_row(items_writer, query)
+        build_entries(reader, query)
+        later_counts = count_row_groups(reader, query)
+        assert later_counts[0] >= 7
+        return (entry_count, first_counts) == (get_counters(reader)["entry_count"], later_counts)
+
+    # A reader that has fallen 4 s behind skips the warm-up.
+    wait_until(run_checkpoint)
+
+
+def test_checkpoint_builds_no_entry_that_was_unused_under_the_previous_one(reader, items_writer):
+    build_entries(reader, "SELECT sum(amount) FROM items WHERE tenant = 7")
+    changes = "UPDATE items SET amount = amount + 1 WHERE id % 1000 = 57; CHECKPOINT"
+    run_without_a_waiting_request(reader, items_writer, changes)
+    entry_count = get_counters(reader)["entry_count"]
+    run_without_a_waiting_request(reader, items_writer, changes)
+    assert get_counters(reader)["entry_count"] == entry_count
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        "ALTER TABLE items DROP id; ALTER TABLE items DROP tenant",
+        "ALTER TABLE items ALTER tenant TYPE INTEGER[] USING [tenant]",
+        "CREATE OR REPLACE TABLE items AS SELECT 'the tenant number 7' AS name FROM range(50000)",
+        "DELETE FROM items WHERE id % 3 > 0",
+    ],
+    ids=["dropped_columns", "nested_key", "replaced_table", "merged_row_groups"],
+)
+def test_warm_up_after_a_change_of_the_table_gives_right_answers(reader, items_writer, changes):
+    query = "FROM items WHERE name = 'the tenant number 7'"
+    compare_answers(reader, items_writer, [query, QUERIES[0]])
+    run_without_a_waiting_request(reader, items_writer, f"BEGIN; {changes}; COMMIT; CHECKPOINT")
+    compare_answers(reader, items_writer, [query])
 
 
 def test_row_groups_that_are_not_in_memory_use_duckdbs_scan(reader, items_writer):

@@ -11,7 +11,7 @@ from extension.attachments import (  # noqa: F401
     create_attach_function,
     fetch_row,
     get_status,
-    pause_daemon,
+    run_without_a_waiting_request,
     wait_for_writer,
 )
 
@@ -74,14 +74,6 @@ def count_scanned_rows(reader, writer, query):
 def record_partials(reader, writer, query):
     for _ in range(2):
         compare_answer(reader, writer, query)
-
-
-def run_without_a_waiting_request(reader, writer, statements):
-    """A request that waits for a checkpoint would end the comparison of its columns."""
-    with pause_daemon(reader):
-        writer.execute(statements)
-    [version] = fetch_row(writer, "SELECT pailfs_version('db')")
-    wait_until(lambda: fetch_row(reader, "SELECT pailfs_version('db')")[0] >= version)
 
 
 def test_late_change_costs_its_slice(reader, writer):

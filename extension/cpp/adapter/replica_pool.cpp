@@ -17,6 +17,7 @@
 #include "patches/string_bounds.hpp"
 #include "replay/row_group_loading.hpp"
 #include "replay/row_replay.hpp"
+#include "reuse/equality_warm_up.hpp"
 #include "reuse/vector_keys.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/metadata_blocks.hpp"
@@ -243,6 +244,7 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.cache = is_trial ? nullptr : zone_cache;
 	GetReplicaManager(*replica.database).uses_delta_indexes = !is_trial;
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().resident_set = resident_set;
+	replica.database->GetCatalog().Cast<ReplicaCatalog>().entry_usage = entry_usage;
 	auto replayed_bytes = RunReplay(replica, [&] {
 		replica.database->Initialize(context);
 		replica.database->FinalizeLoad(context);
@@ -299,6 +301,7 @@ void ReplicaPool::WarmUpReplica(uint64_t id, const WarmUp &warm_up) const {
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
 	if (auto source = FindPredecessor(replica)) {
 		InheritVectorKeys(*source, *replica.database, warm_up);
+		PrepareEqualityEntries(*source, *replica.database, warm_up);
 	}
 	UnloadMetadataBlocks(*replica.database);
 }

@@ -93,6 +93,7 @@ private:
 	AccessMode access_mode = AccessMode::READ_ONLY;
 	std::shared_ptr<rust::Box<ZoneCache>> zone_cache = std::make_shared<rust::Box<ZoneCache>>(create_zone_cache());
 	std::shared_ptr<ResidentSet> resident_set = std::make_shared<ResidentSet>();
+	std::shared_ptr<rust::Box<EntryUsage>> entry_usage = std::make_shared<rust::Box<EntryUsage>>(create_entry_usage());
 	mutable CatalogOids catalog_oids;
 	// Guards the members below. Only the background thread adds or removes a replica.
 	mutable mutex lock;

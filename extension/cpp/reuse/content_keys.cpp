@@ -67,7 +67,7 @@ std::optional<ContentKeys> ContentKeys::FindKeys(AttachedDatabase &database) {
 std::optional<ContentKey> ContentKeys::FindKey(RowGroup &row_group, storage_t column, bool may_read) const {
 	auto &checkpoint = *GetPresentValue(identities.checkpoint);
 	auto &pointers = row_group.GetColumnStartPointers();
-	auto is_stored = column < pointers.size() && pointers[column].IsValid();
+	auto is_stored = IsColumnStored(row_group, column);
 	std::array<uint64_t, 3> pointer {};
 	if (is_stored) {
 		pointer = {pointers[column].block_pointer, pointers[column].offset, row_group.count};
@@ -110,6 +110,11 @@ ReuseKey ContentKeys::GetReplayedKey(ColumnData &column) const {
 		entry = {column.shared_from_this(), key.high, key.low};
 	}
 	return {entry.high, entry.low};
+}
+
+bool IsColumnStored(RowGroup &row_group, storage_t column) {
+	auto &pointers = row_group.GetColumnStartPointers();
+	return column < pointers.size() && pointers[column].IsValid();
 }
 
 bool HasReplayedUpdates(RowGroup &row_group, storage_t column) {

@@ -34,6 +34,9 @@ private:
 	ColumnIdentities &identities;
 };
 
+// Whether the checkpoint has `column` of `row_group`. Loads no metadata.
+bool IsColumnStored(RowGroup &row_group, storage_t column);
+
 // Whether a replay has updated a value or a NULL flag of `column`, whose type is not nested. Loads no metadata.
 bool HasReplayedUpdates(RowGroup &row_group, storage_t column);
 

@@ -6,37 +6,18 @@
 #include "private_members.hpp"
 #include "tuning/row_blocks.hpp"
 #include "tuning/scan_prefetch.hpp"
+#include "tuning/table_names.hpp"
+#include "tuning/tuned_catalog.hpp"
 
 namespace pailfs {
 namespace {
 
 // The row groups that are planned at a time. A query that does not read all rows can end in the first one.
 constexpr idx_t DRAINED_ROW_GROUP_COUNT = 1024, STREAMED_ROW_GROUP_COUNT = 8;
-// ReuseCache keeps no entry above an eighth of its limit.
-constexpr idx_t MIN_ENTRIES_IN_LIMIT = 10;
-
-// The key of an index combines its column's key and its row count. That of a copy combines the keys of its index and
-// its column.
-ReuseKey CombineKeys(ReuseKey first, ReuseKey second) {
-	const ReuseKey parts[] = {first, second};
-	return compute_reuse_key({const_data_ptr_cast(parts), sizeof(parts)});
-}
 
 bool HasUpdatesInVector(ColumnData &column, idx_t vector_index) {
 	lock_guard<mutex> guard(GetUpdateLock(column));
 	return GetUpdates(column) && GetUpdates(column)->HasUpdates(vector_index);
-}
-
-// Returns the bytes that the build has produced.
-template <class VALUE>
-idx_t InsertEntry(const ReuseCache &cache, ReuseKey key, std::optional<rust::Box<VALUE>> value, idx_t max_bytes) {
-	auto entry = std::make_shared<EqualityEntry<VALUE>>();
-	auto built_bytes = value ? (*value)->count_bytes() : max_bytes;
-	if (built_bytes < max_bytes) {
-		entry->value = std::move(value);
-	}
-	cache.InsertValue(key, entry, entry->value ? built_bytes : 0);
-	return built_bytes;
 }
 
 } // namespace
@@ -104,7 +85,7 @@ void EqualityPlan::PlanRowGroups() {
 		auto can_match =
 		    row_group.count > 0 && row_group.CheckZonemap(context, scan_state.GetFilterInfo(), node->GetRowStart());
 		if (can_match && remaining_count-- == 0) {
-			return;
+			return RecordUses();
 		}
 		RowGroupPlan plan {*node};
 		if (can_match && !PlanRowGroup(plan)) {
@@ -123,6 +104,32 @@ void EqualityPlan::PlanRowGroups() {
 		}
 	}
 	has_ended = true;
+	RecordUses();
+}
+
+void EqualityPlan::RecordUses() const {
+	vector<UsedEntry> entries;
+	auto key_column = columns[filter.position].GetPrimaryIndex();
+	for (auto &task : tasks) {
+		for (auto &plan : task.row_groups) {
+			if (!plan.index || (plan.ranges.size() == 1 && !plan.ranges[0].is_indexed)) {
+				continue;
+			}
+			for (idx_t position = 0; position < columns.size(); position++) {
+				if (position == filter.position || plan.copies[position]) {
+					auto key = position == filter.position ? plan.index->key : plan.copies[position]->key;
+					entries.push_back({key.high, key.low, plan.node.GetRowStart(),
+					                   plan.node.GetRowStart() + plan.indexed_row_count, key_column,
+					                   columns[position].GetPrimaryIndex()});
+				}
+			}
+		}
+	}
+	if (!entries.empty()) {
+		auto table_name = GetQualifiedName(input.bind_data->Cast<TableScanBindData>().table);
+		(*TunedCatalog::FindCatalog(collection.GetAttached())->entry_usage)
+		    ->record_uses(rust::String::lossy(table_name), {entries.data(), entries.size()});
+	}
 }
 
 bool EqualityPlan::PlanRowGroup(RowGroupPlan &plan) {
@@ -166,11 +173,9 @@ bool EqualityPlan::CanScan(RowGroupPlan &plan) {
 }
 
 ColumnKind EqualityPlan::GetColumnKind(RowGroup &row_group, idx_t position) const {
-	auto &pointers = row_group.GetColumnStartPointers();
 	auto column = columns[position].GetPrimaryIndex();
 	// A bulk commit adds persistent columns that have no pointers.
-	auto is_compressed =
-	    (column < pointers.size() && pointers[column].IsValid()) || row_group.GetRawColumnData(column).IsPersistent();
+	auto is_compressed = IsColumnStored(row_group, column) || row_group.GetRawColumnData(column).IsPersistent();
 	auto has_many_values = position == filter.position && filter.distinct_count >= row_group.count;
 	return {is_compressed, HasDictionary(types[position]), has_many_values};
 }
@@ -194,7 +199,7 @@ std::optional<ContentKey> EqualityPlan::FindIndex(RowGroupPlan &plan, bool may_r
 	if (plan.indexed_row_count == 0) {
 		return std::nullopt;
 	}
-	key->key = CombineKeys(key->key, {0, plan.indexed_row_count});
+	key->key = ComputeIndexKey(key->key, plan.indexed_row_count);
 	plan.index = cache.FindValue<EqualityEntry<RowIndex>>(key->key);
 	return key;
 }
@@ -220,7 +225,7 @@ bool EqualityPlan::PlanIndexedRead(RowGroupPlan &plan, const std::optional<Conte
 		auto key = index_key ? content_keys.FindKey(row_group, columns[position].GetPrimaryIndex()) : std::nullopt;
 		auto kind = GetColumnKind(row_group, position);
 		if (key && kind.is_compressed) {
-			key->key = CombineKeys(index_key->key, key->key);
+			key->key = ComputeCopyKey(index_key->key, key->key);
 			auto copy = cache.FindValue<EqualityEntry<ColumnCopy>>(key->key);
 			if (copy && copy->value) {
 				plan.copies[position] = std::move(copy);
@@ -277,23 +282,12 @@ void EqualityPlan::BuildEntries(const RowGroupPlan &row_group) {
 			continue;
 		}
 		guard.unlock();
-		auto bytes = BuildEntry(row_group, {position, key});
+		auto &column = row_group.node.GetNode().GetRawColumnData(columns[position]);
+		auto index = position == filter.position ? nullptr : &*GetPresentValue(row_group.index->value);
+		auto bytes = BuildEqualityEntry(context, cache, key, column, row_group.indexed_row_count, index);
 		guard.lock();
 		policy->finish_build(key.low, kind, row_group.indexed_row_count, bytes);
 	}
-}
-
-idx_t EqualityPlan::BuildEntry(const RowGroupPlan &row_group, RowGroupPlan::Build build) const {
-	auto max_bytes = GetReuseLimit(*context.db) / MIN_ENTRIES_IN_LIMIT;
-	auto &column = row_group.node.GetNode().GetRawColumnData(columns[build.position]);
-	auto values = ReadBaseData(context, column, row_group.indexed_row_count, max_bytes);
-	if (build.position == filter.position) {
-		return InsertEntry(cache, build.key, values ? std::optional(build_row_index(std::move(*values))) : std::nullopt,
-		                   max_bytes);
-	}
-	auto &index = *GetPresentValue(row_group.index->value);
-	return InsertEntry(cache, build.key,
-	                   values ? std::optional(build_column_copy(std::move(*values), index)) : std::nullopt, max_bytes);
 }
 
 } // namespace pailfs

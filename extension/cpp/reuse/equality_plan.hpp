@@ -7,21 +7,12 @@
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/transaction_data.hpp"
 #include "reuse/content_keys.hpp"
+#include "reuse/equality_entries.hpp"
 #include "reuse/equality_filter.hpp"
-#include "reuse/reuse_cache.hpp"
 
 #include <deque>
 
 namespace pailfs {
-
-// A cached RowIndex or ColumnCopy.
-template <class VALUE>
-struct EqualityEntry : ReusedValue {
-	// Absent if it would be too large, so that no scan tries to build it again.
-	std::optional<rust::Box<VALUE>> value;
-};
-using IndexEntryPointer = std::shared_ptr<const EqualityEntry<RowIndex>>;
-using CopyEntryPointer = std::shared_ptr<const EqualityEntry<ColumnCopy>>;
 
 struct RowGroupPlan {
 	// Rows of the row group. It starts at a multiple of STANDARD_VECTOR_SIZE.
@@ -91,6 +82,8 @@ public:
 
 private:
 	void PlanRowGroups();
+	// Counts the indexes and copies of `tasks` as used.
+	void RecordUses() const;
 	// These return false if the row group needs a block that is not in memory.
 	bool PlanRowGroup(RowGroupPlan &plan);
 	bool CanScan(RowGroupPlan &plan);
@@ -101,8 +94,6 @@ private:
 	bool PlanIndexedRead(RowGroupPlan &plan, const std::optional<ContentKey> &index_key);
 	void PlanRanges(RowGroupPlan &plan) const;
 	void RequestBuild(RowGroupPlan &plan, idx_t position, ContentKey key);
-	// Returns the bytes that it has produced.
-	idx_t BuildEntry(const RowGroupPlan &row_group, RowGroupPlan::Build build) const;
 	bool IsColumnLoaded(RowGroup &row_group, idx_t position) const;
 
 	const ContentKeys content_keys;

@@ -32,14 +32,9 @@ struct RewrittenColumn {
 	storage_t column;
 };
 
-bool IsStored(RowGroup &row_group, storage_t column) {
-	auto &pointers = row_group.GetColumnStartPointers();
-	return column < pointers.size() && pointers[column].IsValid();
-}
-
 // `target` has stored `column`.
 bool IsRewritten(RowGroup &source, RowGroup &target, storage_t column) {
-	if (!IsStored(source, column)) {
+	if (!IsColumnStored(source, column)) {
 		return true;
 	}
 	auto old_pointer = source.GetColumnStartPointers()[column], new_pointer = target.GetColumnStartPointers()[column];
@@ -68,7 +63,7 @@ void ListRewrittenColumns(DuckTableEntry &source, DuckTableEntry &target, const 
 				break;
 			}
 			auto &row_group = new_node.GetNode();
-			auto is_candidate = old_start == new_start && IsStored(row_group, usage.column);
+			auto is_candidate = old_start == new_start && IsColumnStored(row_group, usage.column);
 			if (is_candidate && !target_keys.FindKey(row_group, usage.column, false) &&
 			    columns.size() < MAX_COMPARISON_COUNT && IsRewritten(old_node.GetNode(), row_group, usage.column)) {
 				columns.push_back({*source_zones, old_node, row_group, usage.column});
@@ -85,8 +80,10 @@ bool HaveEqualValues(const Vector &left, const Vector &right, idx_t row_count) {
 	auto left_bytes = FlatVector::GetData(left), right_bytes = FlatVector::GetData(right);
 	auto type = left.GetType().InternalType();
 	auto size = GetTypeIdSize(type);
-	if (type != PhysicalType::VARCHAR && !left_validity.CanHaveNull() && !right_validity.CanHaveNull()) {
-		return memcmp(left_bytes, right_bytes, row_count * size) == 0;
+	// Strings of up to 12 bytes are inlined, so equal ones usually have equal bytes here.
+	if (!left_validity.CanHaveNull() && !right_validity.CanHaveNull() &&
+	    memcmp(left_bytes, right_bytes, row_count * size) == 0) {
+		return true;
 	}
 	auto is_value_equal = [&](idx_t row) {
 		return type == PhysicalType::VARCHAR

@@ -3,6 +3,7 @@
 
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
+#include "pailfs-extension/src/equality/bridge.rs.h"
 #include "tuning/column_identities.hpp"
 #include "tuning/replica_zones.hpp"
 #include "tuning/resident_blocks.hpp"
@@ -20,6 +21,7 @@ struct TunedCatalog {
 	ColumnIdentities identities;
 	SharedBuffers shared_buffers;
 	std::shared_ptr<ResidentSet> resident_set;
+	std::shared_ptr<rust::Box<EntryUsage>> entry_usage;
 };
 
 } // namespace pailfs

@@ -5,9 +5,9 @@
 use pailfs_duckdb::reuse::equality::count_indexable_rows;
 
 use super::{
-    BuildCredit, ColumnCopy, ColumnValues, RowIndex, ScanPolicy, build_column_copy,
-    build_row_index, create_build_credit, create_column_values, estimate_selectivity,
-    list_row_id_matches, should_decode_vectors,
+    BuildCredit, ColumnCopy, ColumnValues, EntryUsage, RowIndex, ScanPolicy, build_column_copy,
+    build_row_index, create_build_credit, create_column_values, create_entry_usage,
+    estimate_selectivity, list_row_id_matches, should_decode_vectors,
 };
 
 #[cxx::bridge(namespace = "pailfs")]
@@ -25,6 +25,29 @@ pub(crate) mod ffi {
         is_compressed: bool,
         has_dictionary: bool,
         has_many_values: bool,
+    }
+
+    /// A `pailfs_duckdb::reuse::equality::UsedEntry`.
+    #[derive(Clone, Copy)]
+    struct UsedEntry {
+        key_high: u64,
+        key_low: u64,
+        first_row: u64,
+        end_row: u64,
+        key_column: u64,
+        column: u64,
+    }
+
+    struct UsedEntries {
+        table: String,
+        entries: Vec<UsedEntry>,
+    }
+
+    extern "Rust" {
+        type EntryUsage;
+        fn create_entry_usage() -> Box<EntryUsage>;
+        fn record_uses(&self, table: &str, entries: &[UsedEntry]);
+        fn take_used_entries(&self) -> Vec<UsedEntries>;
     }
 
     extern "Rust" {

@@ -7,11 +7,12 @@ mod bridge;
 use std::sync::Arc;
 
 use bridge::ffi::{self, RowMatch};
-use pailfs_duckdb::reuse::equality::{self, ColumnKind, Match, RowGroupWork};
+use pailfs_duckdb::reuse::equality::{self, ColumnKind, Match, RowGroupWork, UsedEntry};
 
 pub(crate) struct ColumnValues(equality::ColumnValues);
 pub(crate) struct RowIndex(equality::RowIndex);
 pub(crate) struct ColumnCopy(equality::ColumnCopy);
+pub(crate) struct EntryUsage(equality::EntryUsage);
 pub(crate) struct BuildCredit(Arc<equality::BuildCredit>);
 
 pub(crate) struct ScanPolicy {
@@ -34,6 +35,21 @@ impl From<RowMatch> for Match {
     }
 }
 
+impl From<ffi::UsedEntry> for UsedEntry {
+    fn from(entry: ffi::UsedEntry) -> Self {
+        let ffi::UsedEntry { key_high, key_low, first_row, end_row, key_column, column } = entry;
+        let key = u128::from(key_high) << 64 | u128::from(key_low);
+        Self { key, first_row, end_row, key_column, column }
+    }
+}
+
+impl From<UsedEntry> for ffi::UsedEntry {
+    fn from(UsedEntry { key, first_row, end_row, key_column, column }: UsedEntry) -> Self {
+        let (key_high, key_low) = ((key >> 64) as u64, key as u64);
+        Self { key_high, key_low, first_row, end_row, key_column, column }
+    }
+}
+
 fn convert_matches(matches: Vec<Match>) -> Vec<RowMatch> {
     let convert = |Match { row, position, value }| RowMatch { row, position, value };
     matches.into_iter().map(convert).collect()
@@ -53,6 +69,10 @@ fn build_column_copy(column: Box<ColumnValues>, index: &RowIndex) -> Box<ColumnC
 
 fn list_row_id_matches(keys: &ColumnValues, first_row: i64, end_row: i64) -> Vec<RowMatch> {
     convert_matches(equality::list_row_id_matches(&keys.0, first_row..end_row))
+}
+
+fn create_entry_usage() -> Box<EntryUsage> {
+    Box::new(EntryUsage(equality::EntryUsage::default()))
 }
 
 fn create_build_credit() -> Box<BuildCredit> {
@@ -117,6 +137,20 @@ impl ColumnCopy {
 
     fn count_bytes(&self) -> usize {
         self.0.count_bytes()
+    }
+}
+
+impl EntryUsage {
+    fn record_uses(&self, table: &str, entries: &[ffi::UsedEntry]) {
+        self.0.record_uses(table, entries.iter().map(|&entry| entry.into()));
+    }
+
+    fn take_used_entries(&self) -> Vec<ffi::UsedEntries> {
+        let convert = |(table, entries): (String, Vec<UsedEntry>)| ffi::UsedEntries {
+            table,
+            entries: entries.into_iter().map(Into::into).collect(),
+        };
+        self.0.take_used_entries().into_iter().map(convert).collect()
     }
 }
 

@@ -12,6 +12,7 @@
 
 mod column_copy;
 mod column_values;
+mod entry_usage;
 mod packed_integers;
 mod row_index;
 mod scan_policy;
@@ -20,6 +21,7 @@ mod tests;
 
 pub use column_copy::ColumnCopy;
 pub use column_values::{ColumnValues, Dictionary};
+pub use entry_usage::{EntryUsage, UsedEntry};
 pub use row_index::{Match, RowIndex, list_row_id_matches};
 pub use scan_policy::{
     BuildCredit, ColumnKind, RowGroupWork, ScanPolicy, count_indexable_rows, estimate_selectivity,

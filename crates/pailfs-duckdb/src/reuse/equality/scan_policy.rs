@@ -23,7 +23,7 @@ const MAX_SELECTIVITY: f64 = 1.0 / 8.0;
 const MIN_ROWS_PER_MATCH: u64 = 8;
 /// Fewer rows are fetched, so that a nearly unique key causes no copies.
 const MIN_COPIED_MATCH_COUNT: u64 = 4;
-const MIN_REQUEST_COUNT: u32 = 3;
+pub(super) const MIN_REQUEST_COUNT: u32 = 3;
 /// For a column with blocks that DuckDB's scan skips, which the build would have to wait for.
 const MIN_REQUEST_COUNT_WITH_READS: u32 = 16;
 /// The further requests before an evicted entry is built again.
