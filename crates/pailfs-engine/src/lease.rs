@@ -183,10 +183,16 @@ impl Lease {
         let sent_at = self.volume.get_time();
         let renewed_term = self.get_valid_term();
         let id = renewed_term.as_ref().and_then(|term| term.id);
-        let id = id.unwrap_or_else(|| self.volume.generate_random());
+        let version = self.pins.get_oldest_version();
+        let id = id.unwrap_or_else(|| match self.holder {
+            LeaseHolder::NamedSnapshot if version != Version::default() => {
+                self.volume.generate_shared_lease_id()
+            }
+            _ => self.volume.generate_random(),
+        });
         let record = LeaseRecord {
             format: self.volume.get_format(),
-            version: self.pins.get_oldest_version(),
+            version,
             duration: self.volume.options.lease_duration,
             writer_epoch: match self.holder {
                 LeaseHolder::Writer(epoch) => Some(epoch),

@@ -47,6 +47,7 @@ mod resources;
 mod retained_chunks;
 mod rollback;
 mod settings_change;
+mod shared_version;
 mod snapshot;
 mod snapshot_listing;
 mod stored_version;

@@ -25,6 +25,8 @@ pub struct Options {
     pub lease_duration: Duration,
     /// False for a reader that writes nothing, and relies on the volume's minimum age.
     pub has_reader_lease: bool,
+    /// Readers with the same value select the same stored version. See [`Options::share_version`].
+    pub sharing_id: Option<u32>,
     /// The interval of compaction and garbage collection in a writer.
     pub maintenance_interval: Duration,
     /// The interval at which an active reader polls the manifest.
@@ -66,6 +68,7 @@ impl Default for Options {
             waits_for_space: true,
             lease_duration: Duration::from_secs(30 * 60),
             has_reader_lease: true,
+            sharing_id: None,
             maintenance_interval: Duration::from_secs(60),
             poll_interval: Duration::from_secs(1),
             dormancy_timeout: Duration::MAX,

@@ -93,6 +93,17 @@ impl Reader {
     /// Opens the version that `selector` chooses, under a lease. A named snapshot or a restore
     /// point stays readable while the lease is renewed, even if it is deleted.
     pub async fn open_version(volume: &Arc<Volume>, selector: &VersionSelector) -> Result<Self> {
+        let reader = Self::open_selected_version(volume, selector).await?;
+        match volume.options.sharing_id {
+            Some(_) => Box::pin(Self::adopt_shared_version(volume, reader)).await,
+            None => Ok(reader),
+        }
+    }
+
+    async fn open_selected_version(
+        volume: &Arc<Volume>,
+        selector: &VersionSelector,
+    ) -> Result<Self> {
         match selector {
             VersionSelector::Latest => Self::open(volume).await,
             VersionSelector::Named(name) => Self::open_named(volume, name).await,

@@ -47,7 +47,7 @@ pub struct Arguments {
     pub url: String,
     /// With --snapshot, --at or --at-version, share the version among the clients that give KEY
     #[arg(long, value_name = "KEY", requires = "stored_version")]
-    sharing_key: Option<String>,
+    pub sharing_key: Option<String>,
     /// Refuse an attach while the daemon has this many open volumes
     #[arg(long, value_name = "COUNT", default_value = "16384")]
     pub max_volumes: std::num::NonZeroUsize,

@@ -89,9 +89,13 @@ impl Daemon {
         plan: &Arc<OpenPlan>,
     ) -> Result<Option<ServedVolume>> {
         let connection = self.connection.connect_volume(&plan.url);
+        let mut options = self.options.clone();
+        if let Some(key) = &plan.arguments.sharing_key {
+            options.share_version(&plan.arguments.daemon.version.get_selector(), key);
+        }
         let volume = Volume::with_resources(
             connection.create_sharing_store(tasks.clone()),
-            self.options.clone(),
+            options,
             &self.local.resources,
             compute_partition(&entry.cache_name.0, entry.cache_name.1),
             describe_process(),

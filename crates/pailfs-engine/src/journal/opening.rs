@@ -34,7 +34,7 @@ pub(crate) enum CommitSelection {
 
 impl Manifest {
     /// Whether the volume has had the files of this manifest at `version`, which is at most its own.
-    pub(super) fn has_files_of(&self, version: Version) -> bool {
+    pub(crate) fn has_files_of(&self, version: Version) -> bool {
         // A takeover that begins a series keeps the earlier files, and skips the numbers up to its own.
         let is_skipped_by = |first_version| {
             let last_versions = self.previous_writers.iter().map(|writer| writer.last_version);
