@@ -6,7 +6,7 @@
 |---|---|---|
 | A follower that is throttled for over 12 s counts as stopped, so its replica gives old data | It can store no record, and its readers get the same replies as for a dead one | Readers cannot tell these apart. `test_throttled_follower_is_no_outage` is an expected failure |
 | A dormant reader whose daemon has died blocks in a later outage | It has no thread that could start the next daemon | [Fixed for idle readers](idle-reader-starts-no-daemon.md). `test_dormant_reader_replaces_its_daemon_before_an_outage` is an expected failure |
-| A restored virtual machine gives old data as fresh for its first requests | `CLOCK_BOOTTIME` omits the pause | Not attempted. A forward step of the wall clock against that clock could revoke earlier confirmations, in `FreshnessLog` and in `Reader::wait_for_head_or_outage`. `test_max_staleness_includes_a_pause_that_the_monotonic_clock_omits` is an expected failure |
+| A restored virtual machine gives old data as fresh for its first requests | `CLOCK_BOOTTIME` omits the pause | [Fixed](restored-machine-answers-with-old-data.md), unless the wall clock omits the pause too |
 | A request with `max_staleness` waits 10 s for its error if the daemon is killed in an outage | The timeout of the restart ignores a known outage | Not attempted. `test_max_staleness_fails_promptly_after_a_daemon_is_killed_in_an_outage` is an expected failure |
 | A dormant reader fails in an outage if its WAL exceeds the daemon's caches | It has closed its replica | Not attempted. `test_dormant_reader_answers_in_an_outage_if_its_wal_exceeds_the_caches` is an expected failure |
 | A superseded snapshot outlives its 35 minutes after a daemon's restart | The reopen starts that time again | Not attempted. The confirmation time cannot replace it, since on a replica it includes the lag, and would end a transaction early. It has no test: the symptom shows only between the old and the new limit, so a delayed test would pass |

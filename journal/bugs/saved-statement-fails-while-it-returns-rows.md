@@ -12,6 +12,8 @@ A lack of memory can fail any operator of the result, so that error cannot be re
 A second tester found that a SIGINT between the call of `execute` and the query's start had the same effect. The statement now asks Python for a pending one before it commits.
 
 **Limit.** Ctrl-C still interrupts a call that needs more than those 250 ms for the result, and one that fetches it after the query has ended.
+That is the behavior of DuckDB's Python client. Without the extension, on a local file, a SIGINT 50 ms into the `fetchall()` of 3,000,000 returned rows raised a bare
+`KeyboardInterrupt` or "Query interrupted" in 6 of 6 runs, and the rows were committed each time. The client creates that exception itself, after the extension's last hook has run.
 
 **Cost.** Such a statement starts a thread, if Python's main thread runs it.
 

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+pub use pailfs_clock::read_clock;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::protocol::{
     BlockGroup, FileInfo, Freshness, Request, ScannedFile, SnapshotInfo, SnapshotSource,
@@ -17,11 +17,6 @@ const MAX_REOPEN_COUNT: usize = 20;
 
 /// Keeps a [`Request::RetainBlocks`] below the limit on a message.
 const MAX_RETAINED_OFFSET_COUNT: usize = 64 << 10;
-
-/// Returns the time on a monotonic clock that includes system suspension.
-pub fn read_clock() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is positive")
-}
 
 /// A [`Freshness`], placed on this process's clock.
 pub struct FreshnessReport {

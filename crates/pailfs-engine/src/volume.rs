@@ -180,6 +180,11 @@ impl Volume {
         self.store.get_platform().get_time()
     }
 
+    /// Moves the time of a confirmation back by the pauses that [`Volume::get_time`] can have omitted since.
+    pub fn correct_confirmation_time(&self, time: Duration) -> Duration {
+        time.saturating_sub(self.store.get_platform().measure_omitted_time(time))
+    }
+
     pub(crate) fn generate_random(&self) -> u64 {
         self.store.get_platform().generate_random()
     }

@@ -4,7 +4,6 @@
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
-use rustix::time::{ClockId, clock_gettime};
 
 /// A time that another process can compare with its own.
 pub struct HostTime {
@@ -35,6 +34,11 @@ impl HostTime {
 pub trait Platform: Send + Sync + 'static {
     /// Returns the time on a monotonic clock that keeps counting while the machine is suspended.
     fn get_time(&self) -> Duration;
+    /// Returns how much time [`Platform::get_time`] can have omitted since it returned `start`, as in a
+    /// restored virtual machine. It can be too high, so it may only revoke a confirmation.
+    fn measure_omitted_time(&self, _start: Duration) -> Duration {
+        Duration::ZERO
+    }
     /// Returns the machine's clocks. By default, all processes share [`Platform::get_time`].
     fn read_host_time(&self) -> HostTime {
         HostTime { boot_id: String::new(), monotonic: self.get_time(), wall: self.get_time() }
@@ -58,13 +62,19 @@ pub struct SystemPlatform(tokio::runtime::Handle);
 
 impl Default for SystemPlatform {
     fn default() -> Self {
+        // Only the pauses after the first call are detected.
+        pailfs_clock::measure_omitted_time(Duration::ZERO);
         Self(tokio::runtime::Handle::current())
     }
 }
 
 impl Platform for SystemPlatform {
     fn get_time(&self) -> Duration {
-        Duration::try_from(clock_gettime(ClockId::Boottime)).expect("boot time is not negative")
+        pailfs_clock::read_clock()
+    }
+
+    fn measure_omitted_time(&self, start: Duration) -> Duration {
+        pailfs_clock::measure_omitted_time(start)
     }
 
     fn read_host_time(&self) -> HostTime {

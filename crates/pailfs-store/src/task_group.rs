@@ -61,6 +61,10 @@ impl Platform for TaskGroup {
         self.system.get_time()
     }
 
+    fn measure_omitted_time(&self, start: Duration) -> Duration {
+        self.system.measure_omitted_time(start)
+    }
+
     fn read_host_time(&self) -> HostTime {
         self.system.read_host_time()
     }

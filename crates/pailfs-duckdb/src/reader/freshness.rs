@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pailfs_client::{Error, ErrorKind, FreshnessReport, Result};
+use pailfs_clock::measure_omitted_time;
 
 use crate::version_series::{is_foreign_version, is_own_version};
 
@@ -142,7 +143,9 @@ impl FreshnessLog {
         // A later version includes whatever an earlier one does.
         let confirmed_at = self.confirmations.range(..=version).next_back();
         let confirmed_at = confirmed_at.map(|(_, &time)| time).filter(|time| !time.is_zero());
-        confirmed_at.map_or(UNKNOWN_STALENESS, |confirmed_at| time.saturating_sub(confirmed_at))
+        confirmed_at.map_or(UNKNOWN_STALENESS, |confirmed_at| {
+            (time + measure_omitted_time(confirmed_at)).saturating_sub(confirmed_at)
+        })
     }
 
     /// Returns the highest staleness that a request accepts outside an outage. The daemon retains a

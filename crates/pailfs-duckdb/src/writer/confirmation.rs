@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use pailfs_client::protocol::Request;
 use pailfs_client::{Error, ErrorKind, Result, Session, read_clock};
+use pailfs_clock::measure_omitted_time;
 use parking_lot::Mutex;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,8 +20,8 @@ const IDLE_RENEWAL_COUNT: u32 = 5;
 
 pub(super) struct Confirmation {
     session: Arc<Session>,
-    /// The [`read_clock`] time at which the last confirmation expires.
-    deadline_milliseconds: AtomicU64,
+    /// The [`read_clock`] time at which the last confirmation was requested, and its validity.
+    last_confirmation: Mutex<(Duration, Duration)>,
     /// The renewals that the thread has left. `None` if no thread runs.
     remaining_renewals: Mutex<Option<u32>>,
     /// The number of open transactions.
@@ -32,7 +33,7 @@ impl Confirmation {
     pub fn new(session: Arc<Session>) -> Arc<Self> {
         Arc::new(Self {
             session,
-            deadline_milliseconds: AtomicU64::new(0),
+            last_confirmation: Mutex::default(),
             remaining_renewals: Mutex::default(),
             transaction_count: AtomicU64::new(0),
         })
@@ -73,7 +74,8 @@ impl Confirmation {
         self.session.check_failure()?;
         // At the limit on threads, the statements renew the deadline themselves.
         self.continue_renewals().unwrap_or(());
-        if read_clock() < Duration::from_millis(self.deadline_milliseconds.load(SeqCst)) {
+        let (sent_at, validity) = *self.last_confirmation.lock();
+        if read_clock() + measure_omitted_time(sent_at) < sent_at + validity {
             return Ok(());
         }
         self.renew_deadline(true)
@@ -83,7 +85,8 @@ impl Confirmation {
         // The validity counts from the request, so that a delayed reply does not extend it.
         let sent_at = read_clock();
         let validity: Duration = self.session.call_daemon(&Request::ConfirmEpoch { may_wait })?;
-        self.deadline_milliseconds.fetch_max((sent_at + validity).as_millis() as u64, SeqCst);
+        let mut last_confirmation = self.last_confirmation.lock();
+        *last_confirmation = (sent_at, validity).max(*last_confirmation);
         Ok(())
     }
 }

@@ -310,7 +310,8 @@ impl Reader {
             // The wait can outlast the dormancy timeout.
             volume.record_use();
             let head = heads.borrow_and_update().clone();
-            let is_usable = head.confirmed_at >= required_at && head.has_full_lease();
+            let is_recent = volume.correct_confirmation_time(head.confirmed_at) >= required_at;
+            let is_usable = is_recent && head.has_full_lease();
             match self.get_manifest_error() {
                 Some(error @ Error::VolumeReplaced(_)) if is_usable => return Err(error),
                 _ if is_usable => return Ok(head),
@@ -336,8 +337,7 @@ impl Reader {
                 let has_waited = waited_unreachable
                     >= PROBE_INTERVAL + MIN_PROBE_TIMEOUT.max(volume.store.get_latency() * 4);
                 let silence = volume.get_time().saturating_sub(volume.store.get_last_reply_time());
-                let needs_later_poll =
-                    evidence == OutageEvidence::LaterPoll && head.confirmed_at < required_at;
+                let needs_later_poll = evidence == OutageEvidence::LaterPoll && !is_recent;
                 let is_unreachable = if self.get_failed_poll_time() >= Some(arrived_at) {
                     has_waited || silence > MIN_SILENCE_DURATION
                 } else {

@@ -1,0 +1,63 @@
+"""A pause that the monotonic clock omits, as in a restored machine, makes no data look fresh."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
+
+# ruff: noqa: F811
+# To a process, a pause of two hours that its monotonic clocks omit is a step of its wall clock.
+STEPPED_CLOCK_SOURCE = """#include <time.h>
+    int clock_gettime(clockid_t id, struct timespec *time) {
+        int original_errno = errno;
+        int has_step = id == CLOCK_REALTIME && access(getenv("FAULT_MARKER"), F_OK) == 0;
+        errno = original_errno;
+        int result = syscall(SYS_clock_gettime, id, time);
+        if (has_step) time->tv_sec += 2 * 60 * 60;
+        return result; }"""
+
+
+@pytest.fixture
+def step_clock(writer, preload_fault, monkeypatch):
+    """Steps the wall clock of the processes that start after `writer`."""
+    monkeypatch.setitem(FAULT_LIBRARIES, "stepped_clock", STEPPED_CLOCK_SOURCE)
+    return preload_fault("stepped_clock").touch
+
+
+def test_max_staleness_includes_the_pause(store, step_clock, start_python, monkeypatch, tmp_path):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("reader"))
+    client = start_python(f"""
+        reader = pailfs.open_reader(url, cache_directory="{tmp_path}/reader", idle_timeout=3600)
+        print(count_rows(reader))
+        for _ in range(2):
+            input()
+            try:
+                print(count_rows(reader, max_staleness=3600))
+            except pailfs.StaleSnapshotError:
+                print("refused")
+    """)
+    assert client.read_line() == "1"
+    with store.add_rule("reset", client="reader") as rule:
+        rule.wait_until_triggered()
+        step_clock()
+        client.send_line()
+        assert client.read_line() == "refused"
+    client.send_line()
+    assert client.read_line() == "1"
+
+
+def test_link_of_a_mount_waits_for_a_poll(store, writer, step_clock, start_mount):
+    mount = start_mount("reader")
+    old_link = mount.latest.readlink()
+    with ThreadPoolExecutor(1) as pool:
+        with store.add_rule("pause", client="reader") as rule:
+            rule.wait_until_triggered()
+            writer.execute("INSERT INTO items VALUES (1)")
+            step_clock()
+            freshness = json.loads((mount.latest.parent / "freshness.json").read_text())
+            link = pool.submit(mount.latest.readlink)
+            wait([link], timeout=0.2)
+        assert link.result() != old_link
+    assert min(freshness["staleness_seconds"].values()) > 3600
