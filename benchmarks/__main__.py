@@ -17,6 +17,7 @@ import duckdb
 
 from benchmarks import (
     branches,
+    bucket_limit,
     cache_miss,
     cloud_faults,
     cold_lookup,
@@ -72,6 +73,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "alternatives": alternatives.measure_shipments,
     "alternatives-tenants": alternatives.measure_tenants,
     "many-databases": many_databases.measure_many_databases,
+    "bucket-limit": bucket_limit.measure_bucket_limit,
     "cache-miss": cache_miss.measure_cache_miss,
     "shared-cache": shared_cache.measure_shared_cache,
     "peer-notices": peer_notices.measure_peer_notices,

@@ -68,7 +68,7 @@ def _compute_answer(row_count: int) -> list[int]:
     return [row_count, row_count * (row_count - 1) // 2, amount]
 
 
-def _create_schedule(
+def create_schedule(
     generator: random.Random, tenant_count: int, rate: float, seconds: float
 ) -> list[tuple[float, int]]:
     """Return Zipf traffic for the first `tenant_count` tenants."""
@@ -82,7 +82,7 @@ def _sum_process_field(pids: Sequence[int], file_name: str, field: str) -> int:
     return sum(int(text.partition(f"\n{field}:")[2].split()[0]) for text in texts)
 
 
-class _Run:
+class TenantRun:
     """One variant's two processes, and what their tenants must contain."""
 
     def __init__(
@@ -146,9 +146,9 @@ class _Run:
         """The smaller half of the tenants gets none."""
         generator, active_count = random.Random(0), self.tenant_count // 2
         seconds = _TRAFFIC_SECONDS * self.context.options.time_scale
-        schedule = _create_schedule(generator, active_count, _COMMITS_PER_SECOND, seconds)
+        schedule = create_schedule(generator, active_count, _COMMITS_PER_SECOND, seconds)
         self.writer.start_call("commit_batches", schedule, self.first_counts)
-        schedule = _create_schedule(generator, active_count, _REQUESTS_PER_SECOND, seconds)
+        schedule = create_schedule(generator, active_count, _REQUESTS_PER_SECOND, seconds)
         requests = self.reader.call_method("run_requests", schedule)
         for tenant, row_count, ended_at in self.writer.finish_call():
             self.commits[tenant].append((row_count, ended_at))
@@ -231,7 +231,9 @@ def measure_many_databases(context: Context, report: Report) -> None:
     for repeat_index in range(context.options.repeat_count):
         for variant_index, variant in enumerate(variants):
             with ExitStack() as cleanup:
-                run = _Run(context, report, variant, f"run-{repeat_index}-{variant_index}", cleanup)
+                run = TenantRun(
+                    context, report, variant, f"run-{repeat_index}-{variant_index}", cleanup
+                )
                 report.parameters["tenant_count"] = run.tenant_count
                 run.open_tenants()
                 run.measure_traffic()
