@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::bucket_limit::BucketLimits;
 use crate::bucket_probe::BucketProbes;
 use crate::url::Scheme;
 use crate::{Backend, Platform, Result, Store, StoreError, VolumeUrl, azure, directory, gcs, s3};
@@ -45,6 +46,7 @@ pub struct StoreConnection {
     create_backend: Arc<CreateBackend>,
     /// `None` for directories, which can be on different file systems.
     bucket_probes: Option<Arc<BucketProbes>>,
+    bucket_limits: BucketLimits,
 }
 
 type CreateBackend = dyn Fn(&VolumeUrl) -> Arc<dyn Backend> + Send + Sync;
@@ -57,12 +59,13 @@ impl StoreConnection {
     ) -> Self {
         let (backend, bucket_probes) =
             (create_backend(url), (url.scheme != Scheme::File).then(Arc::default));
-        Self { backend, identity, create_backend: Arc::new(create_backend), bucket_probes }
+        let (create_backend, bucket_limits) = (Arc::new(create_backend), BucketLimits::default());
+        Self { backend, identity, create_backend, bucket_probes, bucket_limits }
     }
 
-    /// Like [`Store::new`], for a store that shares its probes with the bucket's other volumes.
+    /// Like [`Store::new`], for a store that shares its probes and its request limits with the bucket's other volumes.
     pub fn create_sharing_store(&self, platform: Arc<dyn Platform>) -> Store {
-        let mut store = Store::new(self.backend.clone(), platform);
+        let mut store = self.bucket_limits.create_store(self.backend.clone(), platform);
         store.bucket_probes.clone_from(&self.bucket_probes);
         store
     }

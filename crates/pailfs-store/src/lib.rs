@@ -10,6 +10,7 @@ mod azure_checksums;
 mod azure_credentials;
 mod azure_listing;
 mod backend;
+mod bucket_limit;
 mod bucket_probe;
 mod conditional;
 mod connection;
@@ -42,6 +43,7 @@ mod url;
 mod window;
 
 pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo};
+pub use bucket_limit::{BucketLimits, PeriodicRequest};
 pub use conditional::PutOutcome;
 pub use connection::{AccessIdentity, StoreConnection};
 pub use error::{Failure, FailureKind, Result, StoreError};

@@ -7,7 +7,8 @@ use tokio::sync::SetOnce;
 /// The class of a request, which selects its queue and its backoff.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
-    /// Polls, lease renewals and commits: never queued, hedged repeatedly, and with short backoff.
+    /// Polls, lease renewals and commits: queued only for a limit on the whole bucket, hedged
+    /// repeatedly, and with short backoff.
     Control,
     /// Data that a caller is waiting for.
     Foreground,
@@ -24,15 +25,25 @@ pub enum Priority {
 pub struct SharedPriority {
     initial: Priority,
     promotion: Arc<SetOnce<()>>,
+    is_paced: bool,
 }
 
 impl From<Priority> for SharedPriority {
     fn from(initial: Priority) -> Self {
-        Self { initial, promotion: Arc::default() }
+        Self { initial, promotion: Arc::default(), is_paced: true }
     }
 }
 
 impl SharedPriority {
+    /// Returns the control priority of requests that are exempt from the bucket's limit.
+    pub(crate) fn create_unpaced() -> Self {
+        Self { is_paced: false, ..Priority::Control.into() }
+    }
+
+    pub(crate) fn is_paced(&self) -> bool {
+        self.is_paced
+    }
+
     /// Returns the priority that applies now.
     pub fn get_current(&self) -> Priority {
         match self.initial {

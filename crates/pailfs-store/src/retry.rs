@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::adaptive_limit::{AdaptiveLimit, AdaptivePermit};
 use crate::attempt::{Attempt, Outcome};
+use crate::bucket_limit::{BucketLimits, LimitShare};
 use crate::health::Health;
 use crate::key_pacer::{KeyPacer, WrittenKeys};
 use crate::limiter::Limiter;
@@ -102,6 +103,8 @@ pub(crate) struct Executor {
     background: Limiter,
     read_limit: AdaptiveLimit,
     write_limit: AdaptiveLimit,
+    /// Of the bucket's limits on reads and on writes.
+    pub limit_shares: [LimitShare; 2],
 }
 
 /// An attempt's shares of the window and of the concurrency limits.
@@ -109,6 +112,13 @@ struct Permits<'a> {
     _window: WindowPermit<'a>,
     _limiter: SemaphorePermit<'a>,
     adaptive: AdaptivePermit<'a>,
+}
+
+struct Admission<'a> {
+    limiter: &'a Limiter,
+    permits: Option<Permits<'a>>,
+    /// Whether the attempt counts against the bucket's limit.
+    is_paced: bool,
 }
 
 impl Executor {
@@ -128,6 +138,7 @@ impl Executor {
             background: Limiter::new(MAX_BACKGROUND_REQUESTS),
             read_limit: AdaptiveLimit::new(wall_time),
             write_limit: AdaptiveLimit::new(wall_time),
+            limit_shares: BucketLimits::default().create_shares(),
         }
     }
 
@@ -236,6 +247,10 @@ impl Executor {
         if call.is_write { &self.write_limit } else { &self.read_limit }
     }
 
+    pub fn get_limit_share(&self, is_write: bool) -> &LimitShare {
+        &self.limit_shares[usize::from(is_write)]
+    }
+
     /// The result can change during a call, when a concurrent one gets the store's first answer.
     fn get_policy(&self, call: Call<'_>) -> RetryPolicy {
         let fails_fast = call.is_policy_deferred && self.health.count_answers() == 0;
@@ -260,29 +275,36 @@ impl Executor {
     }
 
     /// Waits in the queue of the call's current priority. A control request needs no permits.
-    async fn admit_attempt<'a>(&'a self, call: Call<'_>) -> (&'a Limiter, Option<Permits<'a>>) {
-        let window = &self.get_direction(call).window;
-        // The adaptive limit comes last, so that its permits are held by requests in flight.
-        let acquire_permits = async |priority, queue, limiter: &'a Limiter| Permits {
-            _window: window.acquire(queue, call.expected_bytes).await,
-            _limiter: limiter.acquire().await,
-            adaptive: self.get_adaptive_limit(call).acquire(priority).await,
+    async fn admit_attempt<'a>(&'a self, call: Call<'_>) -> Admission<'a> {
+        let (window, share) =
+            (&self.get_direction(call).window, self.get_limit_share(call.is_write));
+        // The rate limits come last, so that a request which they admit is sent at once.
+        let acquire_permits = async |priority, queue, limiter: &'a Limiter| Admission {
+            limiter,
+            permits: Some(Permits {
+                _window: window.acquire(queue, call.expected_bytes).await,
+                _limiter: limiter.acquire().await,
+                adaptive: self.get_adaptive_limit(call).acquire(priority).await,
+            }),
+            is_paced: share.admit_attempt(Some(priority)).await,
         };
         for (priority, queue, limiter) in [
             (Priority::Scan, Queue::Scan, &self.scans),
             (Priority::Background, Queue::Background, &self.background),
         ] {
             let admission = acquire_permits(priority, queue, limiter);
-            if let Some(permits) = call.priority.run_while_at(priority, admission).await {
-                return (limiter, Some(permits));
+            if let Some(admission) = call.priority.run_while_at(priority, admission).await {
+                return admission;
             }
         }
         let limiter = if call.is_write { &self.writes } else { &self.reads };
         if call.priority.get_current() == Priority::Control {
-            return (limiter, None);
+            let priority = call.priority.is_paced().then_some(Priority::Control);
+            let is_paced = share.admit_attempt(priority).await;
+            return Admission { limiter, permits: None, is_paced };
         }
         let queue = Queue::select_foreground(call.is_write, call.expected_bytes);
-        (limiter, Some(acquire_permits(Priority::Foreground, queue, limiter).await))
+        acquire_permits(Priority::Foreground, queue, limiter).await
     }
 
     /// Checks the store once in each `interval`, and returns its error when it is unreachable, or
@@ -315,7 +337,7 @@ impl Executor {
     {
         self.key_pacer.reserve_keys(call.written).await;
         // In an outage the queue does not move, and its calls must still reach their timeouts.
-        let (limiter, permits) = tokio::select! {
+        let Admission { limiter, permits, is_paced } = tokio::select! {
             biased;
             admission = self.admit_attempt(call) => admission,
             error = self.wait_for_outage(call, timeout) => {
@@ -358,10 +380,15 @@ impl Executor {
         match &result {
             Err(error @ StoreError::Throttled(_)) if !error.is_key_refusal() => {
                 permits.inspect(|permits| permits.adaptive.record_throttling(error));
+                // A slow link also causes timeouts, and has its own window.
+                if !is_timeout {
+                    self.get_limit_share(call.is_write).record_reply(true, is_paced);
+                }
             }
             Err(error) if !error.is_definite() => {}
             _ => {
                 limiter.record_success();
+                self.get_limit_share(call.is_write).record_reply(false, is_paced);
                 permits.inspect(|permits| permits.adaptive.record_success());
                 if !progress.is_data && !call.is_write {
                     self.record_poll_reply();

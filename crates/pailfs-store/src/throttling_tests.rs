@@ -38,7 +38,7 @@ pub(crate) fn create_platform(seed: u64) -> Arc<dyn Platform> {
     Arc::new(SeededPlatform(Instant::now(), StdRng::seed_from_u64(seed).into()))
 }
 
-fn create_executor(seed: u64) -> Executor {
+pub(crate) fn create_executor(seed: u64) -> Executor {
     Executor::new(create_platform(seed))
 }
 
@@ -56,7 +56,7 @@ fn describe_call(priority: &SharedPriority, is_write: bool) -> Call<'_> {
     }
 }
 
-async fn execute_call<F: Future<Output = Result<()>>>(
+pub(crate) async fn execute_call<F: Future<Output = Result<()>>>(
     executor: &Executor,
     (priority, is_write): (Priority, bool),
     send: impl Fn() -> F,
@@ -67,29 +67,37 @@ async fn execute_call<F: Future<Output = Result<()>>>(
 const LOOKUP: (Priority, bool) = (Priority::Foreground, false);
 
 /// A store with a latency of 50-150 ms.
-struct ModelStore {
+pub(crate) struct ModelStore {
     /// Requests a second, with a burst of one second.
-    max_rate: Cell<f64>,
-    throttling_probability: Cell<f64>,
+    pub max_rate: Cell<f64>,
+    pub throttling_probability: Cell<f64>,
     tokens: Cell<(f64, Instant)>,
+    /// The largest part of a latency that precedes the request's arrival.
+    pub max_arrival_delay: Duration,
     random: RefCell<StdRng>,
-    request_count: Cell<u32>,
-    success_count: Cell<u32>,
+    pub request_count: Cell<u32>,
+    pub success_count: Cell<u32>,
 }
 
 impl ModelStore {
-    fn new(max_rate: f64, throttling_probability: f64) -> Self {
+    pub fn new(max_rate: f64, throttling_probability: f64) -> Self {
         Self {
             max_rate: max_rate.into(),
             throttling_probability: throttling_probability.into(),
             tokens: (max_rate, Instant::now()).into(),
+            max_arrival_delay: Duration::ZERO,
             random: StdRng::seed_from_u64(0).into(),
             request_count: 0.into(),
             success_count: 0.into(),
         }
     }
 
-    async fn serve_request(&self) -> Result<()> {
+    pub async fn serve_request(&self) -> Result<()> {
+        let mut arrival_delay = Duration::ZERO;
+        if !self.max_arrival_delay.is_zero() {
+            arrival_delay = self.max_arrival_delay.mul_f64(self.random.borrow_mut().random());
+            sleep(arrival_delay).await;
+        }
         let ((token_count, refilled_at), max_rate) = (self.tokens.get(), self.max_rate.get());
         let token_count =
             max_rate.min(token_count + refilled_at.elapsed().as_secs_f64() * max_rate);
@@ -99,12 +107,12 @@ impl ModelStore {
         self.request_count.update(|count| count + 1);
         self.success_count.update(|count| count + u32::from(is_served));
         let latency = Duration::from_millis(self.random.borrow_mut().random_range(50..=150));
-        sleep(latency).await;
+        sleep(latency - arrival_delay).await;
         if is_served { Ok(()) } else { Err(StoreError::Throttled("503".into())) }
     }
 
     /// Reads in a loop on `thread_count` threads for `seconds`. Returns the calls' sorted durations.
-    async fn run_reads(
+    pub async fn run_reads(
         &self,
         executor: &Executor,
         priority: Priority,

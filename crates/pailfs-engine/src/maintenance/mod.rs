@@ -20,7 +20,7 @@ use std::time::{Duration, SystemTime};
 use compaction_budget::CompactionBudget;
 use futures::future::{OptionFuture, join};
 pub(crate) use liveness::ReferenceChanges;
-use pailfs_store::{ListCursor, Priority};
+use pailfs_store::{ListCursor, PeriodicRequest, Priority};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -105,6 +105,7 @@ impl Maintenance {
         // The first round comes early, in case writers are replaced more often than the interval.
         sleep(self.get_flush_delay()).await;
         loop {
+            self.state.volume.store.defer_request(PeriodicRequest::Read, Duration::MAX).await;
             let next_round = sleep(interval);
             let inputs = self.get_round_inputs().await;
             // The round records its own errors.

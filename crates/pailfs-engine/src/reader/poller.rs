@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use pailfs_store::{ETag, RetryPolicy, Store, StoreError};
+use pailfs_store::{ETag, PeriodicRequest, RetryPolicy, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -30,6 +30,9 @@ const BUSY_VERSION_COUNT: u64 = 2;
 /// Polls overlap, so that one that hangs does not delay the next. Throttled ones retry by
 /// themselves, so only this many of them run.
 const MAX_THROTTLED_POLLS: usize = 3;
+/// How long a periodic poll waits for the bucket's limit. A request that needs a poll starts its own.
+const MAX_DEFERRAL: Duration = Duration::from_secs(10);
+const MAX_IDLE_DEFERRAL: Duration = Duration::from_secs(30);
 /// A poll whose manifest has stopped arriving for this long no longer delays the next.
 const STALLED_POLL_DURATION: Duration = Duration::from_secs(4);
 /// A poll that takes this long can get a duplicate, and ends once a later poll has succeeded.
@@ -105,7 +108,11 @@ impl Poller {
             let new_version_count = version.saturating_sub(replace(&mut known_version, version));
             if new_version_count >= BUSY_VERSION_COUNT && !self.is_idle() {
                 sleep(interval / 2).await;
-                if !self.volume.store.is_throttling() && !self.volume.is_dormant() {
+                let store = &self.volume.store;
+                if !store.is_throttling()
+                    && !store.has_bucket_read_limit()
+                    && !self.volume.is_dormant()
+                {
                     self.start_poll(interval * 3 / 2);
                 }
             }
@@ -120,9 +127,25 @@ impl Poller {
                 || !self.head.borrow().has_full_lease();
             let staleness = self.volume.get_time().saturating_sub(self.head.borrow().confirmed_at);
             let has_missed_poll = staleness > interval * INTERVALS_PER_IDLE_POLL;
-            if is_due || has_missed_poll || !self.is_idle() {
+            if (is_due || has_missed_poll || !self.is_idle()) && self.defer_poll().await {
                 self.start_poll(interval * 3 / 2);
             }
+        }
+    }
+
+    /// Waits for the bucket's limit, if it has one. Returns false if another poll succeeds first.
+    async fn defer_poll(&self) -> bool {
+        let (request, max_wait) = match self.is_idle() {
+            true => (PeriodicRequest::Read, MAX_IDLE_DEFERRAL),
+            false => (PeriodicRequest::Poll, MAX_DEFERRAL),
+        };
+        // A renewal of the lease follows a poll.
+        let max_wait = max_wait.min(self.volume.options.get_lease_renewal_interval());
+        let mut heads = self.head.subscribe();
+        tokio::select! {
+            biased;
+            () = self.volume.store.defer_request(request, max_wait) => true,
+            _ = heads.changed() => false,
         }
     }
 
@@ -132,6 +155,7 @@ impl Poller {
         loop {
             sleep(self.volume.options.get_lease_renewal_interval()).await;
             if heads.changed().await.is_ok() {
+                self.lease.defer_renewal().await;
                 self.lease.renew().await;
             }
         }

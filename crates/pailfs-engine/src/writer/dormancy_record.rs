@@ -1,4 +1,5 @@
-//! The record by which a dormant writer makes a standby wait for its rare polls.
+//! The record by which a writer makes a standby wait for its rare polls: a dormant writer, or one
+//! whose bucket limits the reads of many volumes.
 //!
 //! Invariants:
 //!
@@ -11,7 +12,8 @@
 
 use std::time::Duration;
 
-use pailfs_store::{Condition, PutOutcome};
+use pailfs_store::{Condition, Priority, PutOutcome};
+use tokio::time::{Instant, sleep};
 
 use super::WriterState;
 use crate::format::{DormancyRecord, Envelope, Format, Manifest};
@@ -21,6 +23,10 @@ use crate::{Result, Volume};
 /// How often a dormant writer polls for a request in the duration of its dormancy timeout.
 const POLLS_PER_TIMEOUT: u32 = 3;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(20);
+/// The record outlasts the bucket's limit by this time, so that a limit that returns costs no PUTs.
+const LIMIT_RECORD_LIFETIME: Duration = Duration::from_secs(10);
+/// How often a slow poll checks whether the bucket has got a limit.
+const LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 fn allows_rare_polls(manifest: &Manifest) -> bool {
     manifest.get_format() > Format::V2
@@ -32,11 +38,39 @@ pub(super) struct DormancyAnnouncer<'a> {
     condition: Condition,
     /// The stored poll interval, which is 0 without a record. `None` after a failed PUT, which can land.
     stored_interval: Option<Duration>,
+    /// When the bucket last limited this volume's reads, until the record no longer reflects that.
+    limited_at: Option<Instant>,
 }
 
 impl<'a> DormancyAnnouncer<'a> {
     pub fn new(state: &'a WriterState) -> Self {
-        Self { state, condition: Condition::IfAbsent, stored_interval: Some(Duration::ZERO) }
+        let stored_interval = Some(Duration::ZERO);
+        Self { state, condition: Condition::IfAbsent, stored_interval, limited_at: None }
+    }
+
+    /// Returns once the bucket has a limit that [`Self::announce_idle_state`] would announce.
+    pub async fn wait_for_new_limit(&self) {
+        loop {
+            sleep(LIMIT_CHECK_INTERVAL).await;
+            if self.limited_at.is_none()
+                && self.stored_interval == Some(Duration::ZERO)
+                && self.state.volume.store.has_bucket_read_limit()
+                && allows_rare_polls(self.state.get_snapshot().get_manifest())
+            {
+                return;
+            }
+        }
+    }
+
+    /// Like [`Self::announce_state`], but also announces rare polls under a limit on the bucket's reads.
+    pub async fn announce_idle_state(&mut self, is_dormant: bool) -> Duration {
+        if self.state.volume.store.has_bucket_read_limit() {
+            self.limited_at = Some(Instant::now());
+        }
+        let is_limited = self.limited_at.is_some_and(|at| at.elapsed() < LIMIT_RECORD_LIFETIME);
+        let interval = self.announce_state(is_dormant || is_limited).await;
+        self.limited_at.take_if(|_| !is_limited);
+        interval
     }
 
     /// Updates the record. Returns the interval for which the next poll may wait, which can be 0.
@@ -49,7 +83,11 @@ impl<'a> DormancyAnnouncer<'a> {
             Duration::ZERO
         };
         if self.stored_interval != Some(interval) {
-            let outcome = self.store_interval(interval).await;
+            let mut outcome = self.store_interval(interval).await;
+            // A PUT that was cancelled, or has failed, has landed.
+            if outcome.is_ok() && self.stored_interval.is_none() {
+                outcome = self.store_interval(interval).await;
+            }
             volume.record_outcome("dormancy", &outcome);
         }
         self.stored_interval.unwrap_or_default().min(interval)
@@ -57,13 +95,19 @@ impl<'a> DormancyAnnouncer<'a> {
 
     async fn store_interval(&mut self, interval: Duration) -> Result<()> {
         let WriterState { volume, allocator, .. } = self.state;
-        // The volume can have been deleted since the last rare poll.
-        self.state.check_ownership().await?;
+        // All volumes of a limited bucket store their records at once, beside commits.
+        let is_limited = self.limited_at.is_some();
+        let priority = if is_limited { Priority::Background } else { Priority::Control };
+        if !is_limited || self.state.get_validity_at(volume.get_time()).is_zero() {
+            // The volume can have been deleted since the last rare poll.
+            self.state.check_ownership().await?;
+        }
+        let store = volume.store.with_priority(priority);
         let key = format_dormancy_key(allocator.epoch, allocator.writer_id);
         let poll_milliseconds = interval.as_millis() as u64;
         let record = DormancyRecord { poll_milliseconds, nonce: volume.generate_random() };
         self.stored_interval = None;
-        let etag = match volume.store.put_if(&key, record.encode(), self.condition.clone()).await? {
+        let etag = match store.put_if(&key, record.encode(), self.condition.clone()).await? {
             PutOutcome::Applied(etag) => {
                 self.stored_interval = Some(interval);
                 Some(etag)

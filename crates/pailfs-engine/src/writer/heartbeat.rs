@@ -2,6 +2,7 @@
 //! standby costs one GET a second and no PUT. They never touch the manifest, or delay a commit.
 //!
 //! A dormant writer polls less often, as its [record](super::dormancy_record) says. A request wakes it.
+//! Under a limit on the bucket's reads, any writer stores that record. Heartbeats never wait for a limit.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -9,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, select};
-use pailfs_store::{Condition, Priority, PutOutcome, Store};
+use pailfs_store::{Condition, ETag, PeriodicRequest, Priority, PutOutcome, Store};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::WriterState;
 use super::dormancy_record::DormancyAnnouncer;
@@ -21,6 +22,9 @@ use crate::{Error, Result, Volume};
 
 /// The interval of heartbeats, and of the polls for a request.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Without a record, the bucket's limit extends the interval of the polls to at most this. A new standby
+/// waits for 6 s.
+const MAX_UNANNOUNCED_INTERVAL: Duration = Duration::from_millis(2500);
 /// The number of heartbeats that answer one request. A standby repeats its request before the last
 /// one.
 const HEARTBEATS_PER_REQUEST: usize = 60;
@@ -58,25 +62,81 @@ impl<'a> PauseTimer<'a> {
     }
 }
 
-pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
-    let (store, mut last_etag) = (state.get_store(Priority::Control), None);
-    let (mut condition, mut paused_duration) = (Condition::IfAbsent, Duration::ZERO);
-    let (volume, mut announcer) = (&state.volume, DormancyAnnouncer::new(&state));
-    sleep(HEARTBEAT_INTERVAL).await;
-    loop {
-        let object = store.get(HEARTBEAT_REQUEST_KEY).await.ok().flatten();
-        let request = object
-            .filter(|object| last_etag.replace(object.etag.clone()).as_ref() != Some(&object.etag))
-            .and_then(|object| HeartbeatRequest::decode(HEARTBEAT_REQUEST_KEY, &object.body).ok());
-        if request.is_none_or(|request| request.writer_id != state.allocator.writer_id.0) {
+/// Finds the requests of standbys.
+struct RequestWatch<'a> {
+    state: &'a WriterState,
+    store: &'a Store,
+    last_etag: Option<ETag>,
+    /// When the last poll ended. A cancelled one does not count.
+    polled_at: Instant,
+}
+
+impl RequestWatch<'_> {
+    /// Returns whether there is a new request for this writer.
+    async fn poll_request(&mut self) -> bool {
+        let object = self.store.get(HEARTBEAT_REQUEST_KEY).await.ok().flatten();
+        self.polled_at = Instant::now();
+        object
+            .filter(|it| self.last_etag.replace(it.etag.clone()).as_ref() != Some(&it.etag))
+            .and_then(|object| HeartbeatRequest::decode(HEARTBEAT_REQUEST_KEY, &object.body).ok())
+            .is_some_and(|request| request.writer_id == self.state.allocator.writer_id.0)
+    }
+
+    /// Returns when the next poll is due. `announced_interval` is that of the stored record, or 0.
+    async fn sleep_until_poll(&self, announced_interval: Duration) {
+        let get_remainder = |interval: Duration| interval.saturating_sub(self.polled_at.elapsed());
+        let volume = &self.state.volume;
+        volume.sleep_interval(HEARTBEAT_INTERVAL, get_remainder(announced_interval)).await;
+        let max_wait = get_remainder(announced_interval.max(MAX_UNANNOUNCED_INTERVAL));
+        self.store.defer_request(PeriodicRequest::Read, max_wait).await;
+    }
+
+    /// Polls without relying on a record, until there is a request.
+    async fn poll_until_request(&mut self) {
+        loop {
+            self.sleep_until_poll(Duration::ZERO).await;
+            if self.poll_request().await {
+                return;
+            }
+        }
+    }
+
+    /// Polls until there is a request, and keeps the record current.
+    async fn wait_for_request(&mut self, announcer: &mut DormancyAnnouncer<'_>) {
+        let volume = &self.state.volume;
+        loop {
+            let has_request = tokio::select! {
+                biased;
+                has_request = self.poll_request() => has_request,
+                // The poll's retries would keep the bucket overloaded.
+                () = announcer.wait_for_new_limit() => false,
+            };
+            if has_request {
+                return;
+            }
             let is_due = volume.is_dormancy_due();
-            let dormant_interval = announcer.announce_state(is_due).await;
+            let announced_interval = tokio::select! {
+                biased;
+                interval = announcer.announce_idle_state(is_due) => interval,
+                () = self.poll_until_request() => return,
+            };
             if is_due {
                 volume.enter_dormancy();
             }
-            volume.sleep_interval(HEARTBEAT_INTERVAL, dormant_interval).await;
-            continue;
+            self.sleep_until_poll(announced_interval).await;
         }
+    }
+}
+
+pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
+    let store = state.get_store(Priority::Control).without_pacing();
+    let (mut condition, mut paused_duration) = (Condition::IfAbsent, Duration::ZERO);
+    let (volume, mut announcer) = (&state.volume, DormancyAnnouncer::new(&state));
+    let mut watch =
+        RequestWatch { state: &state, store: &store, last_etag: None, polled_at: Instant::now() };
+    sleep(HEARTBEAT_INTERVAL).await;
+    loop {
+        watch.wait_for_request(&mut announcer).await;
         let timer = PauseTimer::new(&state.volume, paused_duration);
         let send_heartbeats = async {
             for _ in 0..HEARTBEATS_PER_REQUEST {

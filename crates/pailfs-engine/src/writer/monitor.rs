@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pailfs_store::PeriodicRequest;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -14,6 +15,8 @@ use crate::keys::TAKEOVER_KEY;
 
 /// How often a writer that has committed since the last check looks for a takeover notice.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long that read waits for the bucket's limit.
+const MAX_NOTICE_DEFERRAL: Duration = Duration::from_secs(4);
 /// How often a dormant writer checks for a fence and for new settings, in maintenance intervals. A lower
 /// retention takes up to two further intervals to free space, and the bound on space allows five.
 const ROUNDS_PER_DORMANT_CHECK: u32 = 2;
@@ -50,6 +53,7 @@ async fn watch_notices(state: Arc<WriterState>) {
         while !state.observe_commits(NOTICE_INTERVAL).await {
             idle_duration += NOTICE_INTERVAL;
         }
+        state.volume.store.defer_request(PeriodicRequest::Poll, MAX_NOTICE_DEFERRAL).await;
         let Ok(Some(object)) = state.volume.store.get(TAKEOVER_KEY).await else { continue };
         let Ok(notice) = TakeoverNotice::decode(TAKEOVER_KEY, &object.body) else { continue };
         if notice.epoch <= state.allocator.epoch {
@@ -96,6 +100,7 @@ async fn renew_periodically(state: Arc<WriterState>) {
     let renew = async || {
         let dormant_interval = options.lease_duration / 2;
         state.volume.sleep_interval(options.get_lease_renewal_interval(), dormant_interval).await;
+        state.lease.defer_renewal().await;
         state.lease.renew().await;
     };
     while state.shutdown.run_until_cancelled(renew()).await.is_some() {}

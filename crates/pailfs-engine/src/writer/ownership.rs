@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_store::Priority;
+use pailfs_store::{PeriodicRequest, Priority};
 use tokio::time::timeout;
 
 use super::{Edit, Writer, WriterState};
@@ -20,6 +20,8 @@ const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(14);
 /// How often a writer that publishes nothing checks whether it has been fenced. Two intervals can
 /// pass between confirmations, which must be less than [`CONFIRMATION_VALIDITY`].
 const OWNERSHIP_INTERVAL: Duration = Duration::from_secs(5);
+/// How long such a check waits for the bucket's limit. A statement without a confirmation sends its own.
+const MAX_DEFERRAL: Duration = Duration::from_secs(60);
 
 impl WriterState {
     /// Records that a request that was sent at `sent_at` has found this writer in the manifest.
@@ -67,6 +69,7 @@ impl WriterState {
 pub(super) async fn watch_ownership(state: Arc<WriterState>) {
     loop {
         if !state.observe_commits(OWNERSHIP_INTERVAL).await {
+            state.volume.store.defer_request(PeriodicRequest::Read, MAX_DEFERRAL).await;
             // The poll records its own errors.
             drop(state.poll_ownership().await);
         }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use pailfs_engine::{DiskCache, Options, Volume};
 use pailfs_store::{
-    Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform, Result, Store,
-    StoreError, SystemPlatform,
+    Backend, BucketLimits, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform,
+    Result, Store, StoreError, SystemPlatform,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -71,6 +71,17 @@ pub fn connect_backend(
 ) -> Arc<Volume> {
     let store = Store::new(backend, Arc::new(TokioPlatform(Instant::now())));
     Volume::new(store, options, disk_cache, "host".into())
+}
+
+/// Connects one of the volumes of a daemon, which share `limits`.
+#[allow(dead_code, reason = "not every test has several volumes")]
+pub fn connect_sharing_backend(
+    backend: Arc<dyn Backend>,
+    options: Options,
+    limits: &BucketLimits,
+) -> Arc<Volume> {
+    let store = limits.create_store(backend, Arc::new(TokioPlatform(Instant::now())));
+    Volume::new(store, options, None, "host".into())
 }
 
 #[async_trait]
