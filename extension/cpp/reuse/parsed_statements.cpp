@@ -4,7 +4,9 @@
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/peg/compiled_grammar.hpp"
 #include "duckdb/parser/statement/set_statement.hpp"
+#include "pailfs-extension/src/templates/bridge.rs.h"
 #include "reuse/key_writer.hpp"
+#include "reuse/parsed_script.hpp"
 #include "reuse/reader_connections.hpp"
 #include "reuse/request_private_members.hpp"
 #include "reuse/reuse_cache.hpp"
@@ -21,8 +23,9 @@ constexpr idx_t BYTES_PER_TOKEN = 256;
 atomic<void *> stock_peek;
 
 struct ParsedStatements : ReusedValue {
-	// Empty if the text does not qualify.
-	vector<unique_ptr<SQLStatement>> statements;
+	explicit ParsedStatements(ParsedScript text) : text(std::move(text)) {
+	}
+	const ParsedScript text;
 };
 
 bool PeekWithParser(ParseIterator &iterator) {
@@ -38,8 +41,8 @@ bool IsReusableStatement(SQLStatement &statement) {
 }
 
 // Returns no statement if `text` does not qualify. The caller's own parser then reports an error where it belongs.
-vector<unique_ptr<SQLStatement>> ParseText(ClientContext &context, const string &text) {
-	vector<unique_ptr<SQLStatement>> statements;
+Statements ParseText(ClientContext &context, const string &text) {
+	Statements statements;
 	try {
 		for (ParseIterator iterator(context, text, false); PeekWithParser(iterator);) {
 			statements.push_back(iterator.GetStatement());
@@ -53,9 +56,12 @@ vector<unique_ptr<SQLStatement>> ParseText(ClientContext &context, const string 
 	return statements;
 }
 
-ReuseKey ComputeTextKey(const string &text, const ParserOptions &options) {
+// Unless `is_exact`, the texts that differ only in their digits and strings have one key.
+ReuseKey ComputeTextKey(const string &text, const ParserOptions &options, bool is_exact) {
 	KeyWriter key;
-	key.WriteText(text);
+	key.WriteText(is_exact ? text : "");
+	key.WriteNumber(is_exact ? 0 : compute_text_shape({const_data_ptr_cast(text.data()), text.size()}));
+	key.WriteNumber(text.size());
 	key.WriteNumber(static_cast<uint64_t>(options.identifier_case_mode));
 	key.WriteNumber(options.integer_division);
 	key.WriteNumber(static_cast<uint64_t>(options.regex_match_operator_semantics));
@@ -63,7 +69,7 @@ ReuseKey ComputeTextKey(const string &text, const ParserOptions &options) {
 	return key.ComputeKey();
 }
 
-// Returns null for the first request of `text`, so that a text that never repeats costs only its key.
+// Returns null for the first request of a key, so that a text that never repeats costs only its keys.
 std::shared_ptr<const ParsedStatements> FindStatements(ClientContext &context, const string &text) {
 	if (text.size() > MAX_TEXT_BYTES || !IsReaderConnection(context) || !IsReuseEnabled(context, Lever::PARSING)) {
 		return nullptr;
@@ -75,22 +81,28 @@ std::shared_ptr<const ParsedStatements> FindStatements(ClientContext &context, c
 		return nullptr;
 	}
 	ReuseCache cache(*context.db, Lever::PARSING);
-	auto key = ComputeTextKey(text, options);
-	if (auto parsed = cache.FindValue<ParsedStatements>(key)) {
-		parsed->statements.empty() ? cache.RecordMisses() : cache.RecordHits();
-		return parsed;
+	auto key = ComputeTextKey(text, options, false);
+	auto found = cache.FindValue<ParsedStatements>(key);
+	if (found && !found->text.MatchesText(text)) {
+		key = ComputeTextKey(text, options, true);
+		found = cache.FindValue<ParsedStatements>(key);
+	}
+	if (found) {
+		found->text.HasStatements() ? cache.RecordHits() : cache.RecordMisses();
+		return found;
 	}
 	cache.RecordMisses();
 	if (cache.CountRequest(key) == 1) {
 		return nullptr;
 	}
-	auto parsed = std::make_shared<ParsedStatements>();
-	parsed->statements = ParseText(context, text);
+	auto parsed = std::make_shared<ParsedStatements>(
+	    ParsedScript(text, [&](const string &parsed_text) { return ParseText(context, parsed_text); }));
 	if (GetSettingsVersion(context) != settings_version) {
 		return nullptr;
 	}
-	auto bytes = parsed->statements.empty() ? 0 : 2 * text.size() + BYTES_PER_TOKEN * Parser::Tokenize(text).size();
-	cache.InsertValue(key, parsed, sizeof(ParsedStatements) + bytes);
+	auto tree_bytes =
+	    parsed->text.HasStatements() ? 2 * text.size() + BYTES_PER_TOKEN * Parser::Tokenize(text).size() : 0;
+	cache.InsertValue(key, parsed, sizeof(ParsedStatements) + 2 * text.size() + tree_bytes);
 	return parsed;
 }
 
@@ -99,12 +111,8 @@ bool PeekStatement(ParseIterator &iterator) {
 	auto parsed = GetIsOverrideResolved(iterator)
 	                  ? nullptr
 	                  : FindStatements(iterator.GetClientContext(), GetParsedText(iterator));
-	if (parsed && !parsed->statements.empty()) {
-		auto copies = make_uniq<vector<unique_ptr<SQLStatement>>>();
-		for (auto &statement : parsed->statements) {
-			copies->push_back(statement->Copy());
-		}
-		GetOverriddenStatements(iterator) = std::move(copies);
+	if (parsed && parsed->text.HasStatements()) {
+		GetOverriddenStatements(iterator) = make_uniq<Statements>(parsed->text.CopyStatements(GetParsedText(iterator)));
 		GetIsOverrideResolved(iterator) = true;
 	}
 	return PeekWithParser(iterator);

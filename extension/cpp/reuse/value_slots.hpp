@@ -36,11 +36,7 @@ public:
 	vector<Value> values;
 
 private:
-	void VisitNode(QueryNode &node);
-	void VisitTable(TableRef &table);
-	void VisitTerm(ParsedExpression &term);
-	void VisitSubqueries(ParsedExpression &expression);
-	void VisitOperand(const ParsedExpression &column, unique_ptr<ParsedExpression> &operand);
+	void VisitOperand(unique_ptr<ParsedExpression> &operand);
 	// Returns NULL unless `expression` can be a slot.
 	Value FindValue(const ParsedExpression &expression) const;
 
