@@ -111,6 +111,38 @@ def test_template_takes_new_values(pair, query):
     pair.create_template(query, *zip([3, 999, 7, 5000], times, strict=True))
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        """SELECT kind, count(DISTINCT amount), sum(founded - DATE '2020-01-01')
+            FROM orders JOIN tenants USING (tenant) WHERE tenant = $1
+                AND created_at >= (SELECT founded + INTERVAL 10 YEAR FROM tenants WHERE tenant = 9)
+            GROUP BY kind ORDER BY kind""",
+        """WITH t AS MATERIALIZED (SELECT id, kind FROM orders WHERE tenant = $1)
+            SELECT count(*), sum(t.id) FROM t JOIN t u ON t.kind = u.kind AND t.id = u.id + 7000""",
+        """WITH t AS MATERIALIZED (SELECT id, site FROM orders WHERE tenant = $1)
+            (FROM t LIMIT 3) UNION ALL (FROM t LIMIT 2 OFFSET 5)""",
+        """WITH t AS MATERIALIZED (FROM tenants WHERE tenant < $1),
+            u AS MATERIALIZED (SELECT parent, min(name) AS name FROM t GROUP BY parent)
+            SELECT count(*), min(u.name) FROM t JOIN u USING (parent), u v""",
+    ],
+    ids=["distinct aggregate", "self join", "limits", "nested"],
+)
+def test_template_with_a_materialized_cte_outlives_its_connections(pair, query):
+    expected = {tenant: pair.writer.execute(query, [tenant]).fetchall() for tenant in (3, 40, 999)}
+
+    def has_several_hits():
+        hit_count = pair.get_counter()
+        for tenant, rows in expected.items():
+            with pair.reader.cursor() as connection:
+                connection.execute("USE db").execute(query, [tenant]).fetchone()
+            with pair.reader.cursor() as connection:
+                assert connection.execute("USE db").execute(query, [tenant]).fetchall() == rows
+        return pair.get_counter() - hit_count >= len(expected)
+
+    wait_until(has_several_hits)
+
+
 def test_one_template_serves_literals_and_variables_on_every_connection(pair):
     template = "SELECT sum(amount) FROM db.orders WHERE site = {} AND account = {}::UUID"
     accounts = dict(pair.writer.execute("SELECT tenant, account FROM orders LIMIT 1000").fetchall())
@@ -385,8 +417,9 @@ def test_lookup_does_not_start_a_transaction_in_another_database(pair):
                 """string_agg(name) OVER (ORDER BY founded
                     ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)""",
                 "(SELECT DISTINCT ON (parent) tenant FROM tenants ORDER BY founded LIMIT 1)",
-                """(WITH t AS MATERIALIZED (FROM tenants)
-                    SELECT count(*) FROM t, t u WHERE t.parent > 9 - u.tenant)""",
+                """(WITH RECURSIVE u AS MATERIALIZED (SELECT parent FROM tenants),
+                    t AS (FROM u UNION SELECT t.parent // 2 FROM t JOIN u USING (parent))
+                    SELECT count(*) FROM t)""",
                 "[name]::VARIANT",
             ],
             id="refers to the connection",
@@ -487,6 +520,22 @@ def test_open_result_keeps_its_values_while_others_use_its_shape(pair):
     pair.check_query(query, [99_990])
     for start, connection in enumerate(connections):
         assert [row[0] for row in connection.fetchall()] == list(range(start + 2, 100_000))
+
+
+def test_statement_beside_an_open_result_gets_a_copy_of_its_template(pair):
+    pair.commit_change("CREATE TABLE numbers AS FROM range(100000)")
+    query = "SELECT range, repeat('x', 500) FROM numbers WHERE range >= $1"
+    connection = pair.reader.cursor().execute("USE db")
+
+    def has_open_template():
+        pair.check_query(query, [99_990], [99_995])
+        hit_count = pair.get_counter()
+        assert connection.execute(query, [1]).fetchone()[0] == 1
+        return pair.get_counter() > hit_count
+
+    wait_until(has_open_template)
+    pair.create_template(query, [99_990], [99_995])
+    assert [row[0] for row in connection.fetchall()] == list(range(2, 100_000))
 
 
 def test_concurrent_connections_get_their_own_answers(pair):

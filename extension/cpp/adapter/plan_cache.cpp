@@ -24,6 +24,10 @@ constexpr const char *PLAN_SYMBOL =
     "_ZN6duckdb13ClientContext31CreatePreparedStatementInternalERNS_17ClientContextLockENS_10unique_ptrINS_"
     "12SQLStatementESt14default_deleteIS4_ELb1EEERKNS_15QueryParametersE";
 constexpr idx_t MAX_TEXT_BYTES = 16 << 10;
+// The statements that can run a template of one key at the same time, each on its own copy.
+constexpr idx_t MAX_COPY_COUNT = 4;
+// The successive templates of a key that are not compared with DuckDB's plan, if they have the scans of one that was.
+constexpr idx_t MAX_UNCOMPARED_COUNT = 32;
 
 atomic<void *> stock_plan;
 
@@ -57,6 +61,12 @@ struct TemplateEntry : ReusedValue {
 	// The plan's tables are valid only while a transaction uses this replica at this version.
 	weak_ptr<AttachedDatabase> replica;
 	uint64_t version = 0;
+	uint64_t planning_nanoseconds = 0;
+	// Whether it was planned as a short statement.
+	bool is_short = false;
+	// These two are set if the plan needs a comparison.
+	hash_t scan_hash = 0;
+	idx_t uncompared_count = 0;
 	// Its holder has exclusive access to `plan`.
 	mutable atomic<bool> is_claimed {false};
 };
@@ -90,20 +100,28 @@ public:
 			return nullptr;
 		}
 		auto shape = cache.FindValue<ShapeEntry>(shape_key);
-		auto entry = shape ? cache.FindValue<TemplateEntry>(ComputeTemplateKey(*shape)) : nullptr;
-		auto reader = entry ? ProxyCatalog::FindReader(context, entry->alias) : nullptr;
-		if (!reader || !entry->names.AreUnchanged(context)) {
-			return CreatePlan();
+		for (; copy_index < MAX_COPY_COUNT; copy_index++) {
+			auto entry = shape ? cache.FindValue<TemplateEntry>(ComputeTemplateKey(*shape)) : nullptr;
+			auto reader = entry ? ProxyCatalog::FindReader(context, entry->alias) : nullptr;
+			if (!reader || !entry->names.AreUnchanged(context)) {
+				return CreatePlan();
+			}
+			if (!std::exchange(previous, entry) && !policy.admit_keys(HashKeys(*entry->plan))) {
+				return nullptr;
+			}
+			auto version = reader->GetVersion(context);
+			auto replica = entry->replica.lock();
+			auto is_same_replica = replica && replica.get() == &reader->GetReplicaCatalog(context).GetAttached();
+			if (!is_same_replica || version != entry->version) {
+				// A transaction on an old version must not displace the current one's template.
+				auto is_older = replica && replica->oid == reader->GetAttached().oid && version < entry->version;
+				return is_older ? nullptr : CreatePlan();
+			}
+			if (!entry->is_claimed.exchange(true)) {
+				return RunClaimedPlan(*reader, entry, *shape);
+			}
 		}
-		auto version = reader->GetVersion(context);
-		auto replica = entry->replica.lock();
-		auto is_same_replica = replica && replica.get() == &reader->GetReplicaCatalog(context).GetAttached();
-		if (is_same_replica && version == entry->version) {
-			return ClaimPlan(*reader, entry);
-		}
-		// A transaction on an old version must not displace the current one's template.
-		auto is_older = replica && replica->oid == reader->GetAttached().oid && version < entry->version;
-		return is_older ? nullptr : CreatePlan();
+		return nullptr;
 	}
 
 	TemplateOutcome outcome = TemplateOutcome::Miss;
@@ -130,6 +148,7 @@ private:
 	ReuseKey ComputeTemplateKey(const ShapeEntry &shape) const {
 		KeyWriter key;
 		key.WriteKey(shape_key);
+		key.WriteNumber(copy_index);
 		for (idx_t index = 0; index < slots->values.size(); index++) {
 			key.WriteNumber(shape.is_variable[index]);
 			if (!shape.is_variable[index]) {
@@ -144,10 +163,8 @@ private:
 		return CombineHash(shape_key.low, plan.predicates.HashKeys(slots->values));
 	}
 
-	Plan ClaimPlan(ProxyCatalog &reader, const std::shared_ptr<const TemplateEntry> &entry) {
-		if (!policy.admit_keys(HashKeys(*entry->plan)) || entry->is_claimed.exchange(true)) {
-			return nullptr;
-		}
+	Plan RunClaimedPlan(ProxyCatalog &reader, const std::shared_ptr<const TemplateEntry> &entry,
+	                    const ShapeEntry &shape) {
 		auto claim = make_shared_ptr<TemplateClaim>(entry);
 		if (!entry->plan->FillValues(context, slots->values)) {
 			return nullptr;
@@ -156,18 +173,23 @@ private:
 		StatementProperties().RegisterDBRead(reader, context);
 		deliver_deferred_sigint();
 		SelectCallingThread(context, entry->plan->data.properties);
+		if (!entry->is_short && IsStatementShort(context)) {
+			// Slow first executions would otherwise decide the plan until the next commit.
+			cache.RemoveValue(ComputeTemplateKey(shape));
+		}
 		outcome = TemplateOutcome::Hit;
 		return StartExecution(claim);
 	}
 
 	Plan StartExecution(const shared_ptr<TemplateClaim> &claim) const {
 		auto &plan = *claim->entry->plan;
-		claim->execution = policy.start_execution(text_shape, HashKeys(plan));
+		claim->execution = policy.start_execution(text_shape, HashKeys(plan), claim->entry->planning_nanoseconds);
 		return Plan(claim, &plan.data);
 	}
 
 	Plan CreatePlan() {
 		outcome = TemplateOutcome::Unusable;
+		auto initial_cpu_nanoseconds = read_thread_cpu_nanoseconds();
 		Planner planner(context);
 		auto lookups = NameLookups::Observe(*planner.binder);
 		lookups->has_parameters = !parameters.empty();
@@ -198,6 +220,8 @@ private:
 		entry->alias = reader->GetName();
 		entry->replica = lookups->replica->shared_from_this();
 		entry->version = reader->GetVersion(context);
+		entry->planning_nanoseconds = read_thread_cpu_nanoseconds() - initial_cpu_nanoseconds;
+		entry->is_short = IsStatementShort(context);
 		entry->is_claimed = true;
 		return StorePlan(entry, std::move(lookups->variables));
 	}
@@ -234,6 +258,15 @@ private:
 		}
 	}
 
+	bool TryInheritComparison(TemplateEntry &entry) const {
+		entry.scan_hash = entry.plan->HashScans();
+		if (!previous || previous->scan_hash != entry.scan_hash || previous->uncompared_count >= MAX_UNCOMPARED_COUNT) {
+			return false;
+		}
+		entry.uncompared_count = previous->uncompared_count + 1;
+		return true;
+	}
+
 	Plan StorePlan(const std::shared_ptr<TemplateEntry> &entry, vector<string> variables) {
 		auto &plan = *entry->plan;
 		auto claim = make_shared_ptr<TemplateClaim>(entry);
@@ -247,9 +280,9 @@ private:
 		shape->is_variable = plan.predicates.GetVariableFlags();
 		shape->variables = std::move(variables);
 		auto template_key = ComputeTemplateKey(*shape);
-		auto is_admitted = policy.admit_keys(HashKeys(plan));
+		auto is_admitted = previous || policy.admit_keys(HashKeys(plan));
 		Plan stock;
-		if (plan.NeedsComparison()) {
+		if (plan.NeedsComparison() && !TryInheritComparison(*entry)) {
 			slots.reset();
 			stock = plan_with_stock(query.Copy());
 			if (!plan.HasScansOf(*stock->physical_plan)) {
@@ -277,6 +310,9 @@ private:
 	const idx_t settings_version;
 	unique_ptr<ValueSlots> slots;
 	ReuseKey shape_key {};
+	idx_t copy_index = 0;
+	// The last template that was found for this statement. If there is one, the statement's keys are admitted.
+	std::shared_ptr<const TemplateEntry> previous;
 };
 
 bool MayUseTemplate(ClientContext &context, SQLStatement &statement, const ParameterValues &parameters) {

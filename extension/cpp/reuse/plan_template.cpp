@@ -113,10 +113,13 @@ struct ConnectionCheck {
 	idx_t expression_count = 0;
 };
 
-// These keep an execution's state only where ClearExecution removes it. A CTE's exchange, for example, does not.
+// These keep an execution's state only where ClearExecution removes it. A recursive CTE, for example, does not.
 bool IsReusableOperator(const PhysicalOperator &plan) {
 	switch (plan.type) {
+	case PhysicalOperatorType::CTE:
+		return plan.Cast<PhysicalCTE>().exchange && !plan.Cast<PhysicalCTE>().cte_body_has_side_effects;
 	case PhysicalOperatorType::CROSS_PRODUCT:
+	case PhysicalOperatorType::CTE_SCAN:
 	case PhysicalOperatorType::DUMMY_SCAN:
 	case PhysicalOperatorType::EMPTY_RESULT:
 	case PhysicalOperatorType::EXPRESSION_SCAN:
@@ -203,6 +206,9 @@ PlanTemplate::PlanTemplate(Planner &planner, const vector<Value> &values)
 	}
 	vector<reference<const TableFilterSet>> filter_sets;
 	for (PhysicalOperator &node : operators) {
+		if (node.type == PhysicalOperatorType::CTE) {
+			ctes.emplace_back(node.Cast<PhysicalCTE>());
+		}
 		if (node.type != PhysicalOperatorType::TABLE_SCAN) {
 			continue;
 		}
@@ -245,6 +251,17 @@ bool PlanTemplate::HasScansOf(PhysicalPlan &stock_plan) const {
 	return own == scans.end();
 }
 
+hash_t PlanTemplate::HashScans() const {
+	string description;
+	for (auto &entry : scans) {
+		description += GetTable(entry.scan).name.GetIdentifierName() + (entry.scan.dynamic_filters ? "*" : "-");
+		for (auto column : ListFilteredColumns(entry.scan)) {
+			description += to_string(column) + ",";
+		}
+	}
+	return Hash(description.data(), description.size());
+}
+
 bool PlanTemplate::FillValues(ClientContext &context, const vector<Value> &values) {
 	for (auto &[scan, filters, statistics] : scans) {
 		if (!filters) {
@@ -257,6 +274,9 @@ bool PlanTemplate::FillValues(ClientContext &context, const vector<Value> &value
 		if (!scan.table_filters->HasFilters() && !scan.table_filters->HasMultiColumnFilters()) {
 			scan.table_filters.reset();
 		}
+	}
+	for (auto &cte : ctes) {
+		cte.CreateBuffers(context);
 	}
 	return true;
 }
@@ -285,6 +305,9 @@ void PlanTemplate::ClearExecution() {
 		if (node->get().type == PhysicalOperatorType::TOP_N && node->get().Cast<PhysicalTopN>().dynamic_filter) {
 			node->get().Cast<PhysicalTopN>().dynamic_filter->Reset();
 		}
+	}
+	for (auto &cte : ctes) {
+		cte.DestroyBuffers();
 	}
 }
 

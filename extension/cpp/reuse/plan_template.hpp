@@ -7,6 +7,7 @@
 #include "duckdb/execution/operator/scan/physical_table_scan.hpp"
 #include "duckdb/main/prepared_statement_data.hpp"
 #include "duckdb/planner/planner.hpp"
+#include "reuse/cte_buffers.hpp"
 #include "reuse/slot_predicates.hpp"
 
 namespace pailfs {
@@ -26,6 +27,8 @@ public:
 	}
 	// Whether the filled plan scans the tables of `stock_plan` in the same order, and filters the large ones as well.
 	bool HasScansOf(PhysicalPlan &stock_plan) const;
+	// Returns a hash of what HasScansOf compares in the filled plan.
+	hash_t HashScans() const;
 
 	// Prepares an execution. Returns false if DuckDB would plan `values` differently.
 	bool FillValues(ClientContext &context, const vector<Value> &values);
@@ -48,6 +51,7 @@ private:
 
 	vector<reference<PhysicalOperator>> operators;
 	vector<Scan> scans;
+	vector<CteBuffers> ctes;
 	idx_t expression_count = 0;
 };
 

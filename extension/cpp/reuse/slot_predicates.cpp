@@ -40,11 +40,13 @@ using Predicate = SlotPredicates::Predicate;
 
 constexpr const char *ESTIMATE_SYMBOL =
     "_ZN6duckdb24RelationStatisticsHelper18InspectTableFilterEmRKNS_11TableFilterERNS_14BaseStatisticsE";
+constexpr const char *DOMAIN_SYMBOL = "_ZN6duckdb24RelationStatisticsHelper26EstimateDirectFilterDomainERKNS_"
+                                      "10ExpressionESt8optionalINS_13ColumnBindingEEm";
 // A scan of a large table gets opaque filters only if one selects at most this part of its column's values. Others
 // gain more from partial aggregates, which must know the values.
 constexpr idx_t MIN_VALUES_PER_KEY = 256;
 
-atomic<void *> stock_estimate;
+atomic<void *> stock_estimate, stock_domain;
 
 struct OpaqueCall : FunctionData {
 	explicit OpaqueCall(std::shared_ptr<Predicate> predicate) : predicate(std::move(predicate)) {
@@ -104,6 +106,15 @@ idx_t EstimateFilter(idx_t row_count, const TableFilter &filter, BaseStatistics 
 	}
 	auto equality = ExpressionFilter::CreateComparisonFilter(predicate->comparison, Value(statistics.GetType()));
 	return estimate(row_count, *equality, statistics);
+}
+
+// Returns how many values of a column pass `filter`, which decides the estimate of a join on that column.
+optional_idx EstimateDomain(const Expression &filter, std::optional<ColumnBinding> binding, idx_t max_value_count) {
+	// Without a binding, `filter` is that of a scanned column.
+	if (auto predicate = binding ? nullptr : FindPredicate(filter); predicate && predicate->IsEquality()) {
+		return MinValue<idx_t>(max_value_count, predicate->operands.size());
+	}
+	return reinterpret_cast<decltype(&EstimateDomain)>(stock_domain.load())(filter, binding, max_value_count);
 }
 
 // The types whose comparisons DuckDB binds without looking at a value that fits, and evaluates without a collation.
@@ -388,7 +399,8 @@ SlotPredicates::SlotPredicates(ClientContext &context, LogicalOperator &plan, id
 }
 
 bool SlotPredicates::RegisterEstimates(DatabaseInstance &instance) {
-	RedirectHostCalls(instance, {{ESTIMATE_SYMBOL, reinterpret_cast<void *>(EstimateFilter), &stock_estimate}});
+	RedirectHostCalls(instance, {{ESTIMATE_SYMBOL, reinterpret_cast<void *>(EstimateFilter), &stock_estimate},
+	                             {DOMAIN_SYMBOL, reinterpret_cast<void *>(EstimateDomain), &stock_domain}});
 	return stock_estimate == reinterpret_cast<void *>(RelationStatisticsHelper::InspectTableFilter);
 }
 

@@ -3,9 +3,10 @@
 mod bridge;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bridge::ffi::TemplateOutcome;
-use pailfs_duckdb::reuse::templates::{Admission, Execution, Outcome};
+use pailfs_duckdb::reuse::templates::{Admission, Execution, Outcome, read_thread_cpu_time};
 use pailfs_duckdb::statement_history::compute_shape as compute_text_shape;
 
 pub(crate) struct TemplatePolicy(Arc<Admission>);
@@ -16,6 +17,10 @@ pub(crate) struct TemplateExecution(
 
 fn create_template_policy() -> Box<TemplatePolicy> {
     Box::new(TemplatePolicy(Arc::default()))
+}
+
+fn read_thread_cpu_nanoseconds() -> u64 {
+    read_thread_cpu_time().as_nanos() as u64
 }
 
 impl TemplatePolicy {
@@ -38,7 +43,18 @@ impl TemplatePolicy {
         self.0.record_outcome(shape, outcome);
     }
 
-    fn start_execution(&self, shape: u64, keys: u64) -> Box<TemplateExecution> {
-        Box::new(TemplateExecution(Execution::start_timer(Arc::clone(&self.0), shape, keys)))
+    fn start_execution(
+        &self,
+        shape: u64,
+        keys: u64,
+        planning_nanoseconds: u64,
+    ) -> Box<TemplateExecution> {
+        let planning = Duration::from_nanos(planning_nanoseconds);
+        Box::new(TemplateExecution(Execution::start_timer(
+            Arc::clone(&self.0),
+            shape,
+            keys,
+            planning,
+        )))
     }
 }

@@ -25,8 +25,10 @@ const MAX_BALANCE: i32 = 96;
 const INITIAL_SKIP_COUNT: u32 = 4;
 const MIN_BACKOFF_COUNT: u32 = 32;
 const MAX_BACKOFF_COUNT: u32 = 1024;
-/// Planning is at most a fifth of a longer statement.
+/// An execution is long if it takes more than this time, and more than this multiple of its
+/// planning. With the time alone, a slow machine would plan most statements with a join.
 const MAX_SHORT_WORK: Duration = Duration::from_millis(5);
+const MAX_SHORT_WORK_PER_PLANNING: u32 = 4;
 /// After a long execution, its keys are skipped for one request for each such part of its work.
 const WORK_PER_SKIP: Duration = Duration::from_micros(250);
 /// Each history is cleared at this size.
@@ -106,8 +108,8 @@ impl Admission {
         self.change_balance(shape, gain);
     }
 
-    fn record_work(&self, shape: u64, keys: u64, work: Duration) {
-        if work > MAX_SHORT_WORK {
+    fn record_work(&self, shape: u64, keys: u64, work: Duration, planning: Duration) {
+        if work > MAX_SHORT_WORK.max(MAX_SHORT_WORK_PER_PLANNING * planning) {
             *get_entry(&mut self.long_keys.lock(), keys) =
                 work.div_duration_f64(WORK_PER_SKIP) as u32;
             self.change_balance(shape, -12);
@@ -138,17 +140,25 @@ pub struct Execution {
     keys: u64,
     thread: ThreadId,
     initial_cpu_time: Duration,
+    planning: Duration,
 }
 
-fn read_thread_cpu_time() -> Duration {
+/// Returns the time for which the calling thread has run.
+pub fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 impl Execution {
-    /// Starts the measurement of a statement of `shape` with `keys`.
-    pub fn start_timer(admission: Arc<Admission>, shape: u64, keys: u64) -> Self {
+    /// Starts the measurement of a statement of `shape` with `keys`. `planning` is the CPU time
+    /// that its template has taken.
+    pub fn start_timer(
+        admission: Arc<Admission>,
+        shape: u64,
+        keys: u64,
+        planning: Duration,
+    ) -> Self {
         let thread = thread::current().id();
-        Self { admission, shape, keys, thread, initial_cpu_time: read_thread_cpu_time() }
+        Self { admission, shape, keys, thread, initial_cpu_time: read_thread_cpu_time(), planning }
     }
 }
 
@@ -156,7 +166,7 @@ impl Drop for Execution {
     fn drop(&mut self) {
         if thread::current().id() == self.thread {
             let work = read_thread_cpu_time().saturating_sub(self.initial_cpu_time);
-            self.admission.record_work(self.shape, self.keys, work);
+            self.admission.record_work(self.shape, self.keys, work, self.planning);
         }
     }
 }
@@ -190,17 +200,27 @@ mod tests {
     #[test]
     fn long_execution_excludes_its_keys_in_proportion_to_its_work() {
         let admission = Admission::default();
-        admission.record_work(1, 7, MAX_SHORT_WORK);
-        admission.record_work(1, 8, Duration::from_millis(250));
+        admission.record_work(1, 7, MAX_SHORT_WORK, Duration::ZERO);
+        admission.record_work(1, 8, Duration::from_millis(250), Duration::ZERO);
         assert!(admission.admit_keys(7));
         assert_eq!((0..2000).position(|_| admission.admit_keys(8)), Some(1000));
+    }
+
+    #[test]
+    fn execution_is_long_only_in_relation_to_its_planning() {
+        let admission = Admission::default();
+        let planning = Duration::from_millis(3);
+        admission.record_work(1, 7, Duration::from_millis(12), planning);
+        admission.record_work(1, 8, Duration::from_millis(13), planning);
+        assert!(admission.admit_keys(7));
+        assert!(!admission.admit_keys(8));
     }
 
     #[test]
     fn histories_are_bounded() {
         let admission = Admission::default();
         for key in 0..3 * MAX_HISTORY_SIZE as u64 {
-            admission.record_work(key, key, 2 * MAX_SHORT_WORK);
+            admission.record_work(key, key, 2 * MAX_SHORT_WORK, Duration::ZERO);
         }
         assert!(admission.shapes.lock().len() <= MAX_HISTORY_SIZE);
         assert!(admission.long_keys.lock().len() <= MAX_HISTORY_SIZE);
