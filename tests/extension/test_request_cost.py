@@ -2,6 +2,7 @@
 
 import re
 import threading
+import time
 
 import duckdb
 import pytest
@@ -135,6 +136,54 @@ def test_repeated_script_has_the_effect_and_the_error_of_stock_duckdb(reader, te
 
     expected = run_script(duckdb.connect())
     assert [run_script(reader) for _ in range(REPEAT_COUNT)] == [expected] * REPEAT_COUNT
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT count(*) FROM items WHERE value = 1{0} AND id BETWEEN {0}0 AND 9{0}00",
+        "SELECT min(id) FROM items WHERE time > TIMESTAMP '2026-01-0{0}' AND id IN ({0}00000, 1)",
+        "SELECT min(id) FROM items WHERE time > '2026-01-0{0}'::DATE::TIMESTAMP",
+        "SELECT count(*) FROM (SELECT chr(48 + value % 9) || 'é' AS a FROM items) WHERE a = '{0}é'",
+        "SET VARIABLE a = {0}; /* é */ SET VARIABLE b = 'x{0}'; SELECT $a, $b;",
+        "SELECT count(*) FROM items WHERE time > '2026-13-0{0}'",
+        "SELECT 1; SELECT count(*) FROM items WHERE id = {0} AND missing = {0}",
+        "SELECT count(*) FROM items WHERE value < 2{0}47483648::INTEGER",
+    ],
+    ids=range(8),
+)
+def test_texts_that_differ_in_compared_literals_are_parsed_once(reader, writer, text):
+    def check_texts(numbers):
+        for query in map(text.format, numbers):
+            assert describe_outcome(reader, query) == describe_outcome(writer, query)
+            counters = get_counters(reader, "parsing")
+        return counters
+
+    _, miss_count = check_texts(range(REPEAT_COUNT))
+    assert check_texts(range(REPEAT_COUNT, 10))[1] == miss_count
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT {0}, id AS a{0} FROM items WHERE id > {0} ORDER BY id LIMIT {0}",
+        "SELECT (SELECT count(*) FROM items WHERE id < {0})",
+        "SELECT count(*) FROM items WHERE id < {0}x1 OR id < {0}_0",
+        "SELECT count(*) FROM items WHERE value > -{0} AND id < 1{0}.5 AND id > 1e{0}",
+        "SELECT count(*) FROM items WHERE id < {0}order BY 1",
+        "SELECT id FROM items WHERE id = '7.{0}'::DECIMAL(3, {0})",
+        "SELECT count(*) FROM (SELECT chr(value % 9) AS a FROM items) WHERE a > E'\\{0}'",
+        "SELECT count(*) FROM (SELECT value || '''' AS a FROM items) WHERE a > '{0}'''",
+        "SELECT count(*) FROM (SELECT value || '' AS a FROM items) WHERE a > '{0}'\n'{0}'",
+        """FROM (SELECT value % 2 AS a, id FROM items WHERE id < {0})
+            PIVOT (sum(id) FOR a IN (0, 1))""",
+        "SET VARIABLE a = (SELECT {0} WHERE 3 < {0}); SELECT $a",
+    ],
+    ids=range(11),
+)
+def test_other_differences_of_similar_texts_reach_the_parser(reader, writer, text):
+    for query in map(text.format, [1, 1, 1, *range(10), 0, 0]):
+        assert describe_outcome(reader, query) == describe_outcome(writer, query)
 
 
 def test_statement_that_another_parser_can_take_is_not_kept(reader):
@@ -280,8 +329,27 @@ def repeat_until_shortened(reader, query, parameters):
 )
 def test_plan_for_few_rows_is_right_for_many(reader, writer, query, thread_count):
     reader.execute(f"SET threads = {thread_count}")
-    # After slow first executions, a template would keep the long plan for all later ones.
+    # Each execution is then planned, with the current prediction.
     reader.execute("SET GLOBAL pailfs_disabled_reuse = 'partials, templates'")
     repeat_until_shortened(reader, query, [3000])
     expected = writer.execute(query, [ROW_COUNT]).fetchall()
     assert reader.execute(query, [ROW_COUNT]).fetchall() == expected
+
+
+def test_statement_that_waits_without_cpu_time_stays_short(reader):
+    reader.create_function("pause", lambda value: time.sleep(0.05) or value, ["BIGINT"], "BIGINT")
+    reader.execute("SET threads = 2")
+    repeat_until_shortened(
+        reader, "SELECT max(pause(id)) FROM items WHERE id = ? GROUP BY time", [7]
+    )
+
+
+def test_template_that_was_planned_for_a_long_statement_is_replaced(reader):
+    query = "FROM items WHERE value = 7 AND md5(repeat('x', {}) || id) > '' ORDER BY time LIMIT 5"
+    # An execution that builds an equality index is long, and would suspend the template.
+    for _ in range(20):
+        reader.execute("FROM items WHERE value = 7").fetchall()
+    # These predict a long statement, and use up the requests of their shape that get no template.
+    for _ in range(4):
+        reader.execute(query.format(50_000)).fetchall()
+    repeat_until_shortened(reader, query.format(1), None)

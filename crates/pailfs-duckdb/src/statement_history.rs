@@ -16,7 +16,7 @@ const DEFAULT_WAKEUP_DELAY: Duration = Duration::from_millis(2);
 /// How to run a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Prediction {
-    /// The most time that the statement runs without DuckDB's workers.
+    /// The CPU time for which the statement runs without DuckDB's workers.
     pub wakeup_delay: Duration,
     /// Whether its plan should avoid work that pays only for many rows.
     pub is_short: bool,
@@ -51,9 +51,9 @@ impl StatementHistory {
         Prediction { wakeup_delay, is_short }
     }
 
-    /// Records the time that all threads have spent in the tasks of a statement.
+    /// Records the CPU time that all threads have spent in the tasks of a statement.
     pub fn record_work(&self, shape: u64, work: Duration) {
-        // Cold blocks and preemption inflate single samples, so one sample at most doubles the
+        // Cold blocks and index builds inflate single samples, so one sample at most doubles the
         // estimate, and a lower one soon replaces it.
         let estimate = match self.find_estimate(shape) {
             Some(estimate) if work > estimate => (3 * estimate + work.min(5 * estimate)) / 4,

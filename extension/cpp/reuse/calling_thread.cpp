@@ -7,12 +7,12 @@
 #include "duckdb/parallel/pipeline_executor.hpp"
 #include "duckdb/parallel/task_scheduler_queue.hpp"
 #include "duckdb/planner/planner_extension.hpp"
+#include "pailfs-extension/src/templates/bridge.rs.h"
 #include "pailfs-extension/src/wakeups/bridge.rs.h"
 #include "reuse/reader_connections.hpp"
 #include "reuse/request_private_members.hpp"
 #include "reuse/reuse_cache.hpp"
 
-#include <chrono>
 #include <thread>
 
 namespace pailfs {
@@ -25,6 +25,10 @@ constexpr const char *SCHEDULE_TASKS_SYMBOL =
     "_ZN6duckdb13TaskScheduler13ScheduleTasksERNS_13ProducerTokenERNS_6vectorINS_10shared_ptrINS_4TaskELb1EEELb1ESaIS6_"
     "EEENS_17TaskSchedulerTypeE";
 constexpr const char *LAUNCH_SYMBOL = "_ZN6duckdb8Pipeline15LaunchScanTasksERNS_10shared_ptrINS_5EventELb1EEEm";
+
+// The delay of a wake-up counts the CPU time of the statement's tasks: a worker cannot help a thread that waits for a
+// core. A timer bounds the elapsed time at this multiple of it, for a thread that stays in one task or runs none.
+constexpr uint64_t TIMEOUT_PER_DELAY = 3;
 
 atomic<void *> stock_schedule_task, stock_schedule_tasks, stock_launch;
 
@@ -93,7 +97,7 @@ public:
 
 	// Wakes workers for `count` tasks that are already queued, now or later.
 	void RequestWakeups(TaskScheduler &scheduler, idx_t count) {
-		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count, prediction.wakeup_delay_nanoseconds)) {
+		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count, GetTimeout())) {
 			scheduler.Signal(count);
 		}
 	}
@@ -102,18 +106,18 @@ public:
 		if (!has_prediction) {
 			return;
 		}
-		work_nanoseconds -= ReadNanoseconds();
+		work_nanoseconds -= read_thread_cpu_nanoseconds();
 		if (std::this_thread::get_id() == calling_thread) {
 			has_client_run_task = true;
-		} else if (is_deferring.exchange(false)) {
+		} else {
 			// This thread is either reading a block for the statement, or has used up the wake-up of another's task.
-			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, prediction.wakeup_delay_nanoseconds);
-			(*wakeups)->deliver_wakeups(CastPointerToValue(this));
+			DeliverWakeups();
 		}
 	}
 	void OnTaskStop(ClientContext &) override {
-		if (has_prediction) {
-			work_nanoseconds += ReadNanoseconds();
+		if (has_prediction &&
+		    (work_nanoseconds += read_thread_cpu_nanoseconds()) >= prediction.wakeup_delay_nanoseconds) {
+			DeliverWakeups();
 		}
 	}
 	void StatementEnd(ClientContext &context, optional_ptr<ErrorData> error) override {
@@ -130,8 +134,15 @@ public:
 	}
 
 private:
-	static uint64_t ReadNanoseconds() {
-		return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+	uint64_t GetTimeout() const {
+		return TIMEOUT_PER_DELAY * prediction.wakeup_delay_nanoseconds;
+	}
+
+	void DeliverWakeups() {
+		if (is_deferring.exchange(false)) {
+			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, GetTimeout());
+			(*wakeups)->deliver_wakeups(CastPointerToValue(this));
+		}
 	}
 
 	const SharedWakeups wakeups;
@@ -141,7 +152,7 @@ private:
 	std::thread::id calling_thread;
 	atomic<bool> is_deferring {false};
 	atomic<bool> has_client_run_task {true};
-	// The sum of the tasks' end times, less that of their start times.
+	// The sum of the threads' CPU times at the ends of the tasks, less that at their starts.
 	atomic<uint64_t> work_nanoseconds {0};
 };
 
