@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::format::{ChunkRef, Manifest, TableRef};
-use crate::index::{DecodedPages, PRELOAD_BATCH_SIZE};
+use crate::index::PRELOAD_BATCH_SIZE;
 use crate::lease::LeaseTerm;
 use crate::options::compute_lease_validity;
 use crate::{ChunkKey, ReadClass, Result, Version, Volume};
@@ -134,12 +134,10 @@ impl Snapshot {
         priority: Priority,
     ) -> Result<Vec<Option<ChunkRef>>> {
         let PinnedManifest { volume, manifest, .. } = &*self.0;
-        let pages = DecodedPages::default();
-        let find_chunk =
-            |&key: &ChunkKey| volume.find_chunk(&manifest.chunks.layers, key, priority, &pages);
+        let lookup = volume.find_chunks(&manifest.chunks.layers, keys, priority);
         let has_table = |table: &TableRef<ChunkKey>| volume.is_table_cached(table);
         let is_cached = || manifest.chunks.list_tables().all(has_table);
-        self.limit_unleased_read(is_cached, try_join_all(keys.iter().map(find_chunk))).await
+        self.limit_unleased_read(is_cached, lookup).await
     }
 
     /// Returns the content of each of `keys`. A key that has no chunk has no bytes.

@@ -30,30 +30,41 @@ impl Table {
         self.pages.iter().map(|page| (page.len() + size_of::<Bytes>()) as u64).sum()
     }
 
-    /// Returns the entry for `key`. Errors name the table as `table_key`.
-    pub fn find_entry<K: Key, V: Value>(
+    /// Returns the entry for each of `keys`, which are sorted. Decodes each page at most once. Errors
+    /// name the table as `table_key`.
+    pub fn find_entries<K: Key, V: Value>(
         &self,
         table_key: &str,
-        key: &K,
-    ) -> Result<Option<Entry<K, V>>> {
-        Ok(self.decode_page(table_key, key)?.into_iter().find(|entry| entry.0 == *key))
+        keys: impl IntoIterator<Item = K>,
+    ) -> Result<Vec<Option<Entry<K, V>>>> {
+        // `end_key` is the first key after the decoded page, or `None` after the last page.
+        let (mut page, mut end_key) = (None::<Vec<Entry<K, V>>>, None);
+        let find_entry = |key: K| {
+            if page.is_none() || end_key.is_some_and(|end_key| key >= end_key) {
+                let encoded;
+                (encoded, end_key) = self.find_page(table_key, &key)?;
+                page = encoded.map(|encoded| decode_value(table_key, encoded)).transpose()?;
+            }
+            Ok(page.iter().flatten().find(|entry| entry.0 == key).copied())
+        };
+        keys.into_iter().map(find_entry).collect()
     }
 
-    /// Returns the entries of the only page that can have `key`.
-    pub(crate) fn decode_page<K: Key, V: Value>(
-        &self,
-        table_key: &str,
-        key: &K,
-    ) -> Result<Vec<Entry<K, V>>> {
-        let (mut low, mut high) = (0, self.pages.len());
+    /// Returns the only page that can have `key`, and the first key of the next page.
+    fn find_page<K: Key>(&self, table_key: &str, key: &K) -> Result<(Option<&Bytes>, Option<K>)> {
+        let (mut low, mut high, mut end_key) = (0, self.pages.len(), None);
         while high - low > 1 {
             let middle = low.midpoint(high);
             // A page starts with its entry count and its first key.
             let ((_, first_key), _) = postcard::take_from_bytes::<(usize, K)>(&self.pages[middle])
                 .map_err(|error| Error::corrupt(table_key, error))?;
-            if first_key <= *key { low = middle } else { high = middle }
+            if first_key <= *key {
+                low = middle
+            } else {
+                (high, end_key) = (middle, Some(first_key))
+            }
         }
-        self.pages.get(low).map_or(Ok(Vec::new()), |page| decode_value(table_key, page))
+        Ok((self.pages.get(low), end_key))
     }
 
     /// Returns all entries. Errors name the table as `table_key`.

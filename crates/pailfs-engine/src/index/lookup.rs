@@ -1,124 +1,128 @@
-//! Point lookups.
+//! Point lookups. A batch of them visits each layer, each table and each page once.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use pailfs_store::Priority;
-use parking_lot::Mutex;
 
 use super::Layers;
-use crate::format::{ChunkRef, Entry, ObjectId, TableRef};
+use crate::format::{ChunkRef, Layer, ObjectId, Table, TableRef};
 use crate::{ChunkKey, Result, Volume};
 
-type ChunkEntry = Entry<ChunkKey, ChunkRef>;
+/// A key that no newer layer has, and its position in the caller's list.
+type Lookup = (ChunkKey, usize);
 
-/// The page of each table that a series of lookups has decoded last. Adjacent keys share it.
-#[derive(Default)]
-pub(crate) struct DecodedPages(Mutex<BTreeMap<ObjectId, Vec<ChunkEntry>>>);
+/// The state of a batch.
+struct Lookups {
+    /// Sorted by key.
+    pending: Vec<Lookup>,
+    /// By position. `None` until a layer has the key or deletes it.
+    values: Vec<Option<Option<ChunkRef>>>,
+}
 
-impl DecodedPages {
-    /// Returns the entry for `key` in the table `table_id`. Calls `decode_page` unless `key` is
-    /// within the keys of that table's last page.
-    fn find_entry(
-        &self,
-        table_id: ObjectId,
-        key: ChunkKey,
-        decode_page: impl FnOnce() -> Result<Vec<ChunkEntry>>,
-    ) -> Result<Option<ChunkEntry>> {
-        let mut pages = self.0.lock();
-        let page = pages.entry(table_id).or_default();
-        let bounds = page.first().zip(page.last());
-        if !bounds.is_some_and(|(first, last)| (first.0..=last.0).contains(&key)) {
-            *page = decode_page()?;
+/// Returns the part of the sorted `lookups` with keys in `range`.
+fn select_range<'a>(lookups: &'a [Lookup], range: &RangeInclusive<ChunkKey>) -> &'a [Lookup] {
+    let lookups = &lookups[lookups.partition_point(|lookup| lookup.0 < *range.start())..];
+    &lookups[..lookups.partition_point(|lookup| lookup.0 <= *range.end())]
+}
+
+impl Lookups {
+    fn new(keys: &[ChunkKey]) -> Self {
+        let mut pending: Vec<Lookup> = keys.iter().copied().zip(0..).collect();
+        pending.sort_unstable();
+        Self { pending, values: vec![None; keys.len()] }
+    }
+
+    /// Returns the first and the last pending key.
+    fn get_range(&self) -> Option<RangeInclusive<ChunkKey>> {
+        Some(self.pending.first()?.0..=self.pending.last()?.0)
+    }
+
+    /// Sets the result of the pending lookups in `range` that have none.
+    fn resolve_range(&mut self, range: &RangeInclusive<ChunkKey>, value: Option<ChunkRef>) {
+        for &(_, position) in select_range(&self.pending, range) {
+            self.values[position].get_or_insert(value);
         }
-        Ok(page.iter().find(|entry| entry.0 == key).copied())
+    }
+
+    fn remove_resolved(&mut self) {
+        self.pending.retain(|&(_, position)| self.values[position].is_none());
     }
 }
 
 impl Volume {
-    /// Returns the value of `key` in `layers`, in at most one round trip.
-    pub(crate) async fn find_chunk(
+    /// Returns the value of each of `keys` in `layers`, in at most one round trip.
+    pub(crate) async fn find_chunks(
         &self,
         layers: &Layers<ChunkKey, ChunkRef>,
-        key: ChunkKey,
+        keys: &[ChunkKey],
         priority: Priority,
-        pages: &DecodedPages,
-    ) -> Result<Option<ChunkRef>> {
-        let (candidates, fallback) = list_candidates(layers, key);
-        let mut loaded = Vec::new().into_iter();
-        for (position, candidate) in candidates.iter().enumerate() {
-            let cached = || self.cache.get_table(candidate.object_id).map(Ok);
-            let table = match loaded.next().or_else(cached) {
-                Some(table) => table?,
-                None => {
-                    // Any older table may be needed next, so all of them are loaded at once.
-                    let loads = candidates[position..].iter().map(|t| self.load_table(t, priority));
-                    loaded = Box::pin(join_all(loads)).await.into_iter();
-                    loaded.next().expect("the current candidate is among the loads")?
+    ) -> Result<Vec<Option<ChunkRef>>> {
+        let (mut lookups, mut loaded) = (Lookups::new(keys), BTreeMap::new());
+        for (depth, layer) in layers.iter().enumerate().rev() {
+            let Some(range) = lookups.get_range() else { break };
+            let (entries, tables) = (layer.find_inline_entries(&range), layer.find_tables(&range));
+            for &(key, value) in entries {
+                lookups.resolve_range(&(key..=key), value);
+            }
+            for table_ref in tables {
+                let (table_id, covered) =
+                    (table_ref.object_id, select_range(&lookups.pending, &table_ref.keys));
+                if covered.is_empty() {
+                    continue;
                 }
-            };
-            let table_id = candidate.object_id;
-            let decode_page = || table.decode_page(&self.format_object_key(table_id), &key);
-            if let Some((_, value)) = pages.find_entry(table_id, key, decode_page)? {
-                return Ok(value);
-            }
-        }
-        Ok(fallback)
-    }
-}
-
-/// Returns the tables that may hold `key`, newest first, and the value if none of them does.
-fn list_candidates(
-    layers: &Layers<ChunkKey, ChunkRef>,
-    key: ChunkKey,
-) -> (Vec<&TableRef<ChunkKey>>, Option<ChunkRef>) {
-    let mut candidates = Vec::new();
-    for layer in layers.iter().rev() {
-        if let [(_, value)] = layer.find_inline_entries(&(key..=key)) {
-            return (candidates, *value);
-        }
-        candidates.extend(layer.find_tables(&(key..=key)));
-        if layer.deletes_key(&key) {
-            break;
-        }
-    }
-    (candidates, None)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-    use crate::format::{ObjectKind, Table};
-    use crate::ids::{Epoch, FileId, WriterId};
-
-    #[test]
-    fn adjacent_lookups_share_the_decoded_page_of_each_table() {
-        let create_key = |index| ChunkKey { file_id: FileId(1), index };
-        // The tables overlap. The first has the even keys, and the second the odd ones.
-        let tables = [0, 1].map(|counter| {
-            let keys = (counter..256).step_by(2).map(create_key);
-            let (kind, epoch, writer_id) = (ObjectKind::Table, Epoch(1), WriterId(1));
-            let entries: Vec<ChunkEntry> = keys.map(|key| (key, None)).collect();
-            (ObjectId { kind, epoch, writer_id, counter }, Table::build(&entries))
-        });
-        let (pages, decode_count) = (DecodedPages::default(), Cell::new(0));
-        let check_lookups = |index| {
-            let key = create_key(index);
-            for (table_id, table) in &tables {
-                let decode_page = || {
-                    decode_count.set(decode_count.get() + 1);
-                    table.decode_page("table", &key)
+                let cached = || self.cache.get_table(table_id).map(Ok);
+                let table = match loaded.get(&table_id).cloned().or_else(cached) {
+                    Some(table) => table?,
+                    None => {
+                        // Any older table may be needed next, so all of them are loaded at once.
+                        let mut candidates = list_candidates(&layers[..=depth], &lookups.pending);
+                        candidates.insert(table_id, table_ref);
+                        loaded = Box::pin(self.load_tables(candidates, priority)).await;
+                        loaded[&table_id].clone()?
+                    }
                 };
-                let expected =
-                    (index < 256 && index % 2 == table_id.counter).then_some((key, None));
-                assert_eq!(pages.find_entry(*table_id, key, decode_page).unwrap(), expected);
+                let covered_keys = covered.iter().map(|lookup| lookup.0);
+                let found = table.find_entries(&self.format_object_key(table_id), covered_keys)?;
+                for (&(_, position), entry) in covered.iter().zip(found) {
+                    let value = &mut lookups.values[position];
+                    *value = value.or(entry.map(|(_, value)| value));
+                }
             }
-        };
-        (0..256).for_each(check_lookups);
-        // Each table has four pages. Seven lookups are for the key after the end of one.
-        assert_eq!(decode_count.get(), 2 * 4 + 7);
-        (0..260).rev().for_each(check_lookups);
+            layer.deleted_ranges.iter().for_each(|range| lookups.resolve_range(range, None));
+            if !(entries.is_empty() && tables.is_empty() && layer.deleted_ranges.is_empty()) {
+                lookups.remove_resolved();
+            }
+        }
+        Ok(lookups.values.into_iter().map(Option::flatten).collect())
     }
+
+    async fn load_tables(
+        &self,
+        tables: BTreeMap<ObjectId, &TableRef<ChunkKey>>,
+        priority: Priority,
+    ) -> BTreeMap<ObjectId, Result<Arc<Table>>> {
+        let results = join_all(tables.values().map(|table| self.load_table(table, priority))).await;
+        tables.into_keys().zip(results).collect()
+    }
+}
+
+/// Returns the tables of `layers` that may have the value of any of `lookups`.
+fn list_candidates<'a>(
+    layers: &'a [Arc<Layer<ChunkKey, ChunkRef>>],
+    lookups: &[Lookup],
+) -> BTreeMap<ObjectId, &'a TableRef<ChunkKey>> {
+    let mut candidates = BTreeMap::new();
+    for &(key, _) in lookups {
+        let range = key..=key;
+        for layer in layers.iter().rev().take_while(|l| l.find_inline_entries(&range).is_empty()) {
+            candidates.extend(layer.find_tables(&range).iter().map(|t| (t.object_id, t)));
+            if layer.deletes_key(&key) {
+                break;
+            }
+        }
+    }
+    candidates
 }

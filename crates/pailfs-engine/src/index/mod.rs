@@ -12,7 +12,6 @@ pub(crate) use appended::find_appended_layers;
 pub(crate) use build::{LayerBuilder, StoredLayer};
 use bytes::Bytes;
 pub(crate) use disk_tables::PRELOAD_BATCH_SIZE;
-pub(crate) use lookup::DecodedPages;
 use pailfs_disk_cache::ReadWait;
 use pailfs_store::{Priority, SharedPriority};
 pub(crate) use scan::Scan;

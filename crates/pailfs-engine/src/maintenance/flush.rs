@@ -14,12 +14,11 @@ use std::time::Duration;
 use futures::future::try_join;
 use pailfs_store::Priority;
 
-use super::liveness::ReferenceChanges;
+use super::liveness::{LOOKUP_BATCH_SIZE, ReferenceChanges};
 use super::merge::MergePlan;
 use super::{LivenessState, Maintenance};
 use crate::catalog::suggest_repair;
 use crate::format::{ChunkRef, Manifest, ObjectId, ObjectKind, ObjectRecord, Usage};
-use crate::index::DecodedPages;
 use crate::writer::{Edit, LogObject, PinSet};
 use crate::{ChunkKey, Error, Result};
 
@@ -55,10 +54,16 @@ impl Maintenance {
         deleted_objects.retain(|object_id| catalog.contains(object_id));
         let mut records: RecordChanges = deleted_objects.iter().map(|&id| (id, None)).collect();
         let mut moved_chunks = BTreeMap::new();
-        let (layers, pages) = (&manifest.chunks.layers, DecodedPages::default());
-        for Relocation { key, source, target, object } in &relocations {
-            if volume.find_chunk(layers, *key, Priority::Background, &pages).await? == Some(*source)
-            {
+        let mut current_chunks = Vec::with_capacity(relocations.len());
+        for batch in relocations.chunks(LOOKUP_BATCH_SIZE) {
+            let keys: Vec<_> = batch.iter().map(|relocation| relocation.key).collect();
+            let layers = &manifest.chunks.layers;
+            current_chunks.extend(volume.find_chunks(layers, &keys, Priority::Background).await?);
+        }
+        for (Relocation { key, source, target, object }, current) in
+            relocations.iter().zip(current_chunks)
+        {
+            if current == Some(*source) {
                 references.remove_reference(source);
                 references.add_reference(target);
                 moved_chunks.insert(*key, Some(*target));

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
 use pailfs_store::Priority;
 
 use crate::format::{ChunkRef, Index, ObjectId};
-use crate::index::{DecodedPages, Scan};
+use crate::index::Scan;
 use crate::{ChunkKey, Result, Volume};
 
 /// How many keys are looked up at once, so that their tables load in parallel.
-const LOOKUP_BATCH_SIZE: usize = 256;
+pub(super) const LOOKUP_BATCH_SIZE: usize = 256;
 
 /// The change in references from the flushed layers to the whole index.
 #[derive(Default)]
@@ -65,15 +64,10 @@ impl ReferenceChanges {
                 }
             }
             if entry.is_none() || written_keys.len() == LOOKUP_BATCH_SIZE {
-                let pages = DecodedPages::default();
-                let lookups = written_keys
-                    .drain(..)
-                    .map(|key| volume.find_chunk(flushed, key, Priority::Background, &pages));
-                try_join_all(lookups)
-                    .await?
-                    .iter()
-                    .flatten()
-                    .for_each(|chunk| changes.remove_reference(chunk));
+                let hidden =
+                    volume.find_chunks(flushed, &written_keys, Priority::Background).await?;
+                hidden.iter().flatten().for_each(|chunk| changes.remove_reference(chunk));
+                written_keys.clear();
             }
             if entry.is_none() {
                 return Ok(changes);

@@ -161,12 +161,15 @@ fn check_metadata(metadata: Vec<u8>) -> bool {
 
 /// Lookups must agree with a scan, since an entry that a lookup misses reads as zeros.
 fn check_table_entries<K: Key, V: Value + PartialEq>(table: &Table, other_key: K) -> bool {
-    let other_entry = table.find_entry::<K, V>(KEY, &other_key);
+    let other_entries = table.find_entries::<K, V>(KEY, [other_key]);
     let Ok(entries) = table.decode_entries::<K, V>(KEY) else { return false };
-    assert_eq!(other_entry.ok(), Some(entries.iter().find(|entry| entry.0 == other_key).copied()));
-    for entry in entries {
-        assert_eq!(table.find_entry(KEY, &entry.0).ok(), Some(Some(entry)));
+    let expected = entries.iter().find(|entry| entry.0 == other_key).copied();
+    assert_eq!(other_entries.ok(), Some(vec![expected]));
+    for &entry in &entries {
+        assert_eq!(table.find_entries(KEY, [entry.0]).ok(), Some(vec![Some(entry)]));
     }
+    let found = table.find_entries(KEY, entries.iter().map(|entry| entry.0));
+    assert_eq!(found.ok(), Some(entries.into_iter().map(Some).collect()));
     true
 }
 
