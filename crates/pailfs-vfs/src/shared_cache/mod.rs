@@ -4,8 +4,10 @@
 //! object, so its download is one or two requests, and compaction does not change its owners.
 //! Write-ahead logs and file headers are not shared: every reader needs them as soon as they exist.
 
+mod cpu_load;
 mod notices;
 mod owner;
+mod preload;
 mod share;
 mod source;
 
@@ -187,7 +189,7 @@ impl SharedCache {
         snapshot.check_lease()?;
         share.update_selection(snapshot, files, source.group.get_ownership()).await?;
         *self.share_status.lock() = share.get_status();
-        share.preload_batch(snapshot).await
+        share.preload_batch(snapshot, self.owner.has_requests()).await
     }
 
     /// Returns `None` before the group is joined.

@@ -12,13 +12,17 @@ use pailfs_peer::protocol::ValueHash;
 use pailfs_peer::{LocalCache, Ownership};
 use parking_lot::Mutex;
 
-use super::share::count_batch_chunks;
+use super::preload::count_batch_chunks;
 use super::{find_current_snapshot, get_run_id, get_run_salt, list_checkpoint_keys};
 use crate::{Namespace, Role};
+
+/// A daemon that has served a peer within this time has requests.
+const PEER_ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Owner {
     volume: Arc<Volume>,
     role: Mutex<Option<Role>>,
+    last_served_at: Mutex<Option<Duration>>,
     /// Locked during a preload, so that the requests of all members share one poll.
     preloaded_version: tokio::sync::Mutex<Version>,
 }
@@ -28,12 +32,21 @@ impl Owner {
         Self {
             volume: volume.clone(),
             role: Mutex::default(),
+            last_served_at: Mutex::default(),
             preloaded_version: Default::default(),
         }
     }
 
     pub fn set_role(&self, role: Option<Role>) {
         *self.role.lock() = role;
+    }
+
+    /// Whether a local client or a peer has recently used this daemon.
+    pub fn has_requests(&self) -> bool {
+        let is_idle =
+            matches!(&*self.role.lock(), Some(Role::Reader(set)) if set.get_reader().is_idle());
+        let is_recent = |time| self.volume.get_time() < time + PEER_ACTIVITY_TIMEOUT;
+        !is_idle || self.last_served_at.lock().is_some_and(is_recent)
     }
 
     /// Downloads the owned chunks of the last checkpoint of `version`, or of a later one.
@@ -68,11 +81,12 @@ impl Owner {
 impl LocalCache for Owner {
     fn read_value(&self, hash: ValueHash, may_compress: bool) -> BoxFuture<'_, Option<Bytes>> {
         Box::pin(async move {
-            if may_compress {
+            let value = if may_compress {
                 self.volume.read_compressed_for_peer(ContentHash(hash)).await
             } else {
                 self.volume.read_for_peer(ContentHash(hash)).await
-            }
+            };
+            value.inspect(|_| *self.last_served_at.lock() = Some(self.volume.get_time()))
         })
     }
 

@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_engine::format::MAX_CHUNK_BYTES;
-use pailfs_engine::{CachePriority, ChunkKey, Priority, Result, Snapshot, Volume};
+use pailfs_engine::{CachePriority, Priority, Result, Snapshot};
 use pailfs_peer::{COPY_COUNT, Ownership};
 use serde::{Deserialize, Serialize};
 
-use super::{LONG_RUN_CHUNK_COUNT, find_run, get_run_id, get_run_salt};
+use super::preload::{OwnedChunk, Preload, list_keys, sum_lengths};
+use super::{find_run, get_run_id, get_run_salt};
 use crate::FileRecord;
 
 /// A share is selected once the owners have been the same for this long. A daemon that has just
@@ -21,8 +21,9 @@ const SETTLE_TIME: Duration = Duration::from_secs(1);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(60);
 /// A selection takes time in proportion to the volume. The next one waits this many times as long.
 const SELECTION_PAUSE_FACTOR: u32 = 4;
-/// This fraction of the memory limit is preloaded at once.
-const BATCH_MEMORY_DIVISOR: u64 = 16;
+/// A share is cold if less than this fraction of it is cached. The loss of half of the members leaves
+/// about half of it cached.
+const COLD_SHARE_DIVISOR: u64 = 4;
 const LOOKUP_BATCH_SIZE: usize = 1024;
 
 /// The progress of an owner's preload, in bytes of the files.
@@ -35,9 +36,6 @@ pub struct ShareStatus {
     /// The part of `retained_bytes` that is in the cache.
     pub preloaded_bytes: u64,
 }
-
-/// A chunk's key, and its length in the file.
-type OwnedChunk = (ChunkKey, u64);
 
 /// What determines a share.
 #[derive(Default, PartialEq)]
@@ -55,9 +53,12 @@ pub(super) struct Share {
     selected: Inputs,
     selected_at: Duration,
     selection_duration: Duration,
-    /// The retained chunks that are not cached.
-    pending: VecDeque<OwnedChunk>,
-    status: ShareStatus,
+    share_bytes: u64,
+    retained_bytes: u64,
+    preload: Preload,
+    /// Whether the share has been cold since it was last complete. Requests then wait for the store
+    /// until the preload ends, so it runs at full speed.
+    is_cold: bool,
 }
 
 /// Returns the chunks to retain, and the size of the whole share. First copies come first, so that
@@ -73,9 +74,10 @@ async fn list_owned_chunks(inputs: &Inputs) -> (Vec<OwnedChunk>, u64) {
             let Some(copy) = inputs.ownership.find_own_copy(run_id) else { continue };
             for index in start.max(1)..chunk_count.min(end) {
                 let range = file.get_chunk_range(index);
-                share_bytes += range.end - range.start;
+                let (key, length) = (file.get_chunk_key(index), range.end - range.start);
+                share_bytes += length;
                 if copies[copy].len() < inputs.max_chunk_count {
-                    copies[copy].push((file.get_chunk_key(index), range.end - range.start));
+                    copies[copy].push(OwnedChunk { key, length, is_first_copy: copy == 0 });
                 }
             }
         }
@@ -83,23 +85,11 @@ async fn list_owned_chunks(inputs: &Inputs) -> (Vec<OwnedChunk>, u64) {
     (copies.into_iter().flatten().take(inputs.max_chunk_count).collect(), share_bytes)
 }
 
-/// Returns how many chunks an owner preloads at once.
-pub(super) fn count_batch_chunks(volume: &Volume) -> usize {
-    let batch_bytes = volume.get_options().memory_limit / BATCH_MEMORY_DIVISOR;
-    (batch_bytes / u64::from(MAX_CHUNK_BYTES)).max(LONG_RUN_CHUNK_COUNT) as usize
-}
-
-fn list_keys(chunks: &[OwnedChunk]) -> Vec<ChunkKey> {
-    chunks.iter().map(|&(key, _)| key).collect()
-}
-
-fn sum_lengths<'a>(chunks: impl IntoIterator<Item = &'a OwnedChunk>) -> u64 {
-    chunks.into_iter().map(|(_, length)| length).sum()
-}
-
 impl Share {
     pub fn get_status(&self) -> ShareStatus {
-        self.status
+        let Self { share_bytes, retained_bytes, .. } = *self;
+        let preloaded_bytes = retained_bytes - self.preload.get_missing_bytes();
+        ShareStatus { share_bytes, retained_bytes, preloaded_bytes }
     }
 
     /// Selects and retains the share of `files` under `ownership`, if that is due.
@@ -136,31 +126,19 @@ impl Share {
             }
         }
         volume.set_retained_chunks(CachePriority::PeerShare, hashes);
-        let retained_bytes = sum_lengths(&retained);
-        let preloaded_bytes = retained_bytes - sum_lengths(&pending);
-        self.status = ShareStatus { share_bytes, retained_bytes, preloaded_bytes };
-        (self.selected, self.pending, self.selected_at) = (inputs, pending, volume.get_time());
+        (self.share_bytes, self.retained_bytes) = (share_bytes, sum_lengths(&retained));
+        self.preload.set_missing_chunks(pending);
+        self.is_cold |=
+            self.get_status().preloaded_bytes < self.retained_bytes / COLD_SHARE_DIVISOR;
+        (self.selected, self.selected_at) = (inputs, volume.get_time());
         self.selection_duration = (self.selected_at - now).min(REPAIR_INTERVAL);
         Ok(())
     }
 
-    /// Downloads the next pending chunks. Returns false if there were none to download.
-    pub async fn preload_batch(&mut self, snapshot: &Snapshot) -> Result<bool> {
-        let volume = snapshot.get_volume();
-        // A disk that accepts no writes would have the whole share downloaded at each repair.
-        if self.pending.is_empty() || volume.is_disk_cache_failing() {
-            return Ok(false);
-        }
-        let batch: Vec<OwnedChunk> =
-            self.pending.iter().take(count_batch_chunks(volume)).copied().collect();
-        let outcome = snapshot.prefetch_chunks(&list_keys(&batch), Priority::Background).await;
-        self.pending.drain(..batch.len());
-        if outcome.is_ok() {
-            self.status.preloaded_bytes += sum_lengths(&batch);
-        } else {
-            // A damaged object must not block the chunks after it.
-            self.pending.extend(batch);
-        }
-        outcome.map(|()| true)
+    /// Runs a step of the preload, which yields to requests if there are any, unless the share is cold.
+    /// Returns false if there was nothing to download.
+    pub async fn preload_batch(&mut self, snapshot: &Snapshot, has_requests: bool) -> Result<bool> {
+        self.is_cold &= self.preload.get_missing_bytes() > 0;
+        self.preload.run_step(snapshot, has_requests && !self.is_cold).await
     }
 }
