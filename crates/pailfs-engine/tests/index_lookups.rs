@@ -41,7 +41,8 @@ async fn unsorted_and_repeated_keys_have_the_values_of_their_newest_layers() {
         if random.draw_number(3) == 0 {
             let first = random.draw_key();
             batch.truncations.insert(first.file_id, first.index);
-            expected_lengths.retain(|key: &ChunkKey, _| key.file_id != first.file_id || *key < first);
+            expected_lengths
+                .retain(|key: &ChunkKey, _| key.file_id != first.file_id || *key < first);
         }
         for _ in 0..[600, 1, 15, 60][commit_number % 4] {
             let (key, length) = (random.draw_key(), 1 + random.draw_number(200) as u32);

@@ -120,7 +120,10 @@ impl Preload {
                 (true, false) => PACED_SECOND_COPY_CHUNK_COUNT,
             };
             let count = find_batch_end(&self.pending, max_count);
-            if self.running_chunk_count + count > if is_paced { count } else { window_count } {
+            // A client's miss shares the link with the window.
+            let window_divisor = if volume.count_waiting_reads() > 0 { 2 } else { 1 };
+            let is_window_full = self.running_chunk_count + count > window_count / window_divisor;
+            if self.running_chunk_count > 0 && (is_paced || is_window_full) {
                 break;
             }
             if is_paced {
