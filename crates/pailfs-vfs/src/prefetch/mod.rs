@@ -62,6 +62,8 @@ struct Shared {
     /// These have their own permits, so that the hints of a new snapshot never wait behind them.
     read_ahead_downloader: Downloader,
     resident_downloader: Downloader,
+    /// For the resident chunks that a checkpoint has rewritten.
+    rewritten_downloader: Downloader,
 }
 
 #[derive(Default)]
@@ -83,6 +85,7 @@ impl Prefetcher {
             downloader: Downloader::new(volume),
             read_ahead_downloader: Downloader::new(volume),
             resident_downloader: Downloader::new(volume),
+            rewritten_downloader: Downloader::new(volume),
         };
         Self {
             volume: volume.clone(),
@@ -143,7 +146,9 @@ impl Prefetcher {
                 let part = GroupPart { kind, table, name, position: 0, total_count, indexes };
                 self.retain_chunks(snapshot, file, part);
             }
-            self.start_preload(snapshot, |shared, snapshot| async move {
+            let preload = self.preloads.register_preload();
+            self.start_task(snapshot, |shared, snapshot| async move {
+                let _preload = preload;
                 shared.follow_hints(&snapshot, &file, hints, is_first).await
             });
         }

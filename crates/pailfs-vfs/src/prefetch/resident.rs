@@ -1,13 +1,15 @@
 //! The resident set: DuckDB's metadata, and the indexes and columns that clients' lookups read.
 //! They are preloaded and exempt from eviction, as far as they fit. See journal/resident-set.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
+use futures::future::join;
 use pailfs_engine::format::{ContentHash, MAX_CHUNK_BYTES};
 use pailfs_engine::{CachePriority, FileId, Priority, Result, Snapshot, Volume};
 
 use super::download::list_keys;
+use super::preloads::PreloadGuard;
 use super::{Prefetcher, Shared};
 use crate::FileRecord;
 
@@ -185,8 +187,9 @@ impl Prefetcher {
         let is_last = part.position + part.indexes.len() >= part.total_count;
         let is_added = self.shared.state.lock().resident_set.add_part(&file, part, max_count, now);
         if is_added && is_last {
-            self.start_preload(snapshot, |shared, snapshot| async move {
-                shared.update_resident_set(&snapshot, &file).await
+            let preload = self.preloads.register_preload();
+            self.start_task(snapshot, |shared, snapshot| async move {
+                shared.update_resident_set(&snapshot, &file, preload).await
             });
         }
         is_added && !is_last
@@ -200,22 +203,35 @@ fn count_resident_chunks(volume: &Volume) -> usize {
 }
 
 impl Shared {
-    /// Selects the groups again, and preloads those of `file` that have changed.
-    async fn update_resident_set(&self, snapshot: &Snapshot, file: &FileRecord) -> Result<()> {
+    /// Selects the groups again, and preloads those of `file` that have changed. Holds `preload` for
+    /// the chunks that are new in a known group, and for the others only if they are few: a group's
+    /// first download can take minutes.
+    async fn update_resident_set(
+        &self,
+        snapshot: &Snapshot,
+        file: &FileRecord,
+        preload: PreloadGuard,
+    ) -> Result<()> {
         // A client sends its groups together, and the selection depends on all of them.
         tokio::time::sleep(SELECTION_DELAY).await;
         let volume = snapshot.get_volume();
         let pending =
             self.state.lock().resident_set.take_pending(file, count_resident_chunks(volume));
+        let (mut rewritten, mut others) = (Vec::new(), Vec::new());
         for (key, indexes) in &pending {
-            let mut hashes = Vec::new();
+            let mut chunks = Vec::new();
             for batch in indexes.chunks(LOOKUP_BATCH_SIZE) {
-                let chunks =
+                let found =
                     snapshot.find_chunks(&list_keys(file, batch), Priority::Background).await?;
-                hashes.extend(chunks.into_iter().flatten().map(|chunk| chunk.hash));
+                chunks.extend(batch.iter().zip(found).filter_map(|(&i, c)| Some((i, c?.hash))));
             }
-            if let Some(group) = self.state.lock().resident_set.0.get_mut(key) {
-                group.hashes = hashes;
+            let hashes = chunks.iter().map(|&(_, hash)| hash).collect();
+            let previous = (self.state.lock().resident_set.0.get_mut(key))
+                .map(|group| std::mem::replace(&mut group.hashes, hashes));
+            let previous: HashSet<ContentHash> = previous.into_iter().flatten().collect();
+            for (index, hash) in chunks.into_iter().filter(|&(_, hash)| !volume.is_cached(hash)) {
+                let is_rewritten = !previous.is_empty() && !previous.contains(&hash);
+                if is_rewritten { &mut rewritten } else { &mut others }.push(index);
             }
         }
         if pending.is_empty() {
@@ -223,8 +239,16 @@ impl Shared {
         }
         let hashes = self.state.lock().resident_set.list_hashes();
         volume.set_retained_chunks(CachePriority::ResidentSet, hashes);
-        let indexes: Vec<u64> = pending.into_iter().flat_map(|(_, indexes)| indexes).collect();
-        self.resident_downloader.download_chunks(snapshot, file, &indexes).await
+        if others.len() as u64 <= self.resident_downloader.max_chunks_in_flight {
+            rewritten.append(&mut others);
+        }
+        let download_rewritten = async {
+            let _preload = preload;
+            self.rewritten_downloader.download_chunks(snapshot, file, &rewritten).await
+        };
+        let download_others = self.resident_downloader.download_chunks(snapshot, file, &others);
+        let (rewritten_outcome, other_outcome) = join(download_rewritten, download_others).await;
+        rewritten_outcome.and(other_outcome)
     }
 }
 
