@@ -61,3 +61,28 @@ def test_link_of_a_mount_waits_for_a_poll(store, writer, step_clock, start_mount
             wait([link], timeout=0.2)
         assert link.result() != old_link
     assert min(freshness["staleness_seconds"].values()) > 3600
+
+
+def test_replaced_writer_answers_no_query(
+    store, writer, step_clock, start_python, open_writer, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("restored"))
+        client = start_python("""
+            import duckdb
+            writer = pailfs.open_writer(url)
+            row_count = count_rows(writer)
+            writer.execute("SET max_execution_time = 500")
+            print(row_count)
+            input()
+            try:
+                print(count_rows(writer))
+            except duckdb.Error:
+                print("refused")
+        """)
+    assert client.read_line() == "1"
+    with store.add_rule("pause", client="restored"):
+        open_writer().execute("INSERT INTO items VALUES (1)")
+        step_clock()
+        client.send_line()
+        assert client.read_line() == "refused"

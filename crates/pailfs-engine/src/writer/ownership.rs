@@ -31,7 +31,8 @@ impl WriterState {
     }
 
     pub(super) fn get_validity_at(&self, time: Duration) -> Duration {
-        (*self.confirmed_at.lock() + CONFIRMATION_VALIDITY).saturating_sub(time)
+        let confirmed_at = self.volume.correct_confirmation_time(*self.confirmed_at.lock());
+        (confirmed_at + CONFIRMATION_VALIDITY).saturating_sub(time)
     }
 
     /// Fails if the store's manifest belongs to another writer, or has been rolled back.
