@@ -44,6 +44,7 @@ and a killed one leaves nothing but that unchanged record. So silence has to rem
 | **The follower deletes a marker after 2 s of deferred writes, and silence without it is no outage** | Chosen. It covers a limit on one client or one key, a full store, and readers without a lease. One admitted DELETE lasts for any duration, where records need a PUT in each 12 s |
 
 Throttling can end just before the reader's PUT, so an outage also needs an unchanged record 2 s after it. A healthy follower costs one more PUT a minute, and its readers nothing.
+A missing marker also voids the outage that the last record reports, which can have ended since, so the follower keeps its marker while its source has one.
 A follower that ends while its marker is deleted makes the replica's queries wait, and then fail, until it is restarted or the replica is promoted.
 
 **What no reader can notice.** Suppose that the store refuses every write of the follower from one instant on, DELETEs too, and no write of the reader, or the reader may not write. The bucket's content and every reply to the reader are then
@@ -53,3 +54,4 @@ those of a run in which the follower was killed at that instant. The manual requ
 
 - With the longer wait, a dormant reader whose poll had just succeeded failed with "the lease cannot be renewed" when the failures began before its lease's PUT. Seed 189 of the simulation showed it. A
   failed renewal now ends a request only while the store replies to others.
+- That the marker matters only once a record has been unchanged for 8 s. A reader that polls rarely, or is new, sees an old record for the first time, and trusted the outage in it in 9 of 20 runs.

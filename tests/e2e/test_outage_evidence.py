@@ -71,6 +71,15 @@ def test_lag_of_a_follower_is_no_outage(regions, writer):
         assert row_count.result(60) == 200_001
 
 
+def start_waiting_query(pool, store, reader):
+    """Returns the future of the row count, once it is done or the reader has polled 10 times."""
+    row_count = pool.submit(count_rows, reader)
+    filters = {"client": "reader", "key_contains": "follower", "delay_ms": 1}
+    with store.add_rule("delay_response", **filters) as polls:
+        wait_until(lambda: row_count.done() or polls.get_status().triggered_count >= 10)
+    return row_count
+
+
 @pytest.mark.parametrize(
     "filters",
     [
@@ -92,11 +101,7 @@ def test_follower_that_can_store_no_record_is_no_outage_until_it_is_killed(
                 stack.enter_context(west.add_rule("error", status=503, **request_filter))
             version = insert_row(writer)
             time.sleep(FRESHNESS_BOUND_SECONDS)
-            row_count = pool.submit(count_rows, reader)
-            with west.add_rule(
-                "delay_response", client="reader", key_contains="follower", delay_ms=1
-            ) as polls:
-                wait_until(lambda: row_count.done() or polls.get_status().triggered_count >= 10)
+            row_count = start_waiting_query(pool, west, reader)
         assert row_count.result(60) == 2
     follower.wait_for_version(version)
     wait_until(lambda: west.list_objects("volume/unthrottled"))
@@ -104,6 +109,25 @@ def test_follower_that_can_store_no_record_is_no_outage_until_it_is_killed(
     with pytest.raises(pailfs.StaleSnapshotError, match="follower has stopped"):
         count_rows(reader, min_version=insert_row(writer))
     assert count_rows(reader) == 2
+
+
+def test_outage_of_the_source_ends_although_the_follower_cannot_report_that(regions, writer):
+    east, west = regions.stores["east"], regions.stores["west"]
+    regions.start_follower().wait_for_version(writer.version)
+    reader = regions.open_reader(idle_timeout=600)
+    with east.add_rule("error", client="follower"):
+        version = insert_row(writer)
+        with pytest.raises(pailfs.StaleSnapshotError, match="cut off from its source"):
+            count_rows(reader, min_version=version)
+        throttling = west.add_rule("error", status=503, client="follower", method="PUT")
+        throttling.wait_until_triggered(FAILED_REQUEST_COUNT)
+        assert count_rows(reader) == 1
+    with ThreadPoolExecutor() as pool:
+        with throttling:
+            wait_until(lambda: not west.list_objects("volume/unthrottled"))
+            time.sleep(FRESHNESS_BOUND_SECONDS)
+            row_count = start_waiting_query(pool, west, reader)
+        assert row_count.result(60) == 2
 
 
 def test_failure_of_azures_token_service_fails_no_request(monkeypatch):

@@ -11,7 +11,8 @@
 //!   Its lag is no evidence. Before its first copy, the volume has no version of the source that
 //!   could lag, and is treated as in an outage.
 //! - That duration starts again if the store throttles a write of this reader, or if the follower has
-//!   deleted [`UNTHROTTLED_KEY`]: a throttled follower can store no record either.
+//!   deleted [`UNTHROTTLED_KEY`]: a throttled follower can store no record either. The latter also ends
+//!   the outage that its last record reports.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use pailfs_engine::{
     Error, FOLLOWER_RECORD_KEY, Head, OutageEvidence, Reader, Result, UNTHROTTLED_KEY, Volume,
     WriteProbe,
 };
-use pailfs_store::{MIN_OUTAGE_DURATION, RetryPolicy, Store, StoreError};
+use pailfs_store::{MIN_OUTAGE_DURATION, RetryPolicy, StoreError};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -69,6 +70,8 @@ struct WatchState {
     unchanged_since: Duration,
     /// When the first check since then has found no throttling.
     unthrottled_at: Option<Duration>,
+    /// Whether the last answered poll has looked for [`UNTHROTTLED_KEY`], and has missed it.
+    is_marker_deleted: bool,
     last_started_at: Option<Duration>,
     running_count: usize,
     store_error: Option<StoreError>,
@@ -79,6 +82,12 @@ impl WatchState {
         (self.unchanged_since, self.unthrottled_at) = (now, None);
     }
 
+    /// Whether a poll at `sent_at`, which has returned `record`, must check for throttling.
+    fn is_check_due(&self, record: &Option<FollowerRecord>, sent_at: Duration) -> bool {
+        self.last_reply.as_ref().is_some_and(|(_, last_record)| last_record == record)
+            && sent_at >= self.unchanged_since + THROTTLING_CHECK_DELAY
+    }
+
     /// Whether the last poll has shown that the follower stores no record, although it could.
     fn is_silent(&self, polled_at: Duration) -> bool {
         polled_at >= self.unchanged_since + MIN_OUTAGE_DURATION
@@ -86,13 +95,20 @@ impl WatchState {
     }
 
     /// Records the reply, which has arrived at `now`, to a poll that was sent at `sent_at`.
-    fn record_reply(&mut self, record: Option<FollowerRecord>, sent_at: Duration, now: Duration) {
+    fn record_reply(
+        &mut self,
+        record: Option<FollowerRecord>,
+        is_marker_deleted: bool,
+        sent_at: Duration,
+        now: Duration,
+    ) {
         match &self.last_reply {
             Some((last_sent_at, _)) if *last_sent_at > sent_at => return,
-            Some((_, last_record)) if *last_record == record => {}
+            Some((_, last_record)) if *last_record == record && !is_marker_deleted => {}
             _ => self.restart_silence(now),
         }
-        self.last_reply = Some((sent_at, record.clone()));
+        (self.last_reply, self.is_marker_deleted) =
+            (Some((sent_at, record.clone())), is_marker_deleted);
         let Some(record) = record else { return };
         if self.observations.back().is_some_and(|(last, _)| last.writer_id != record.writer_id) {
             (self.observations, self.clock_bound) = Default::default();
@@ -175,7 +191,7 @@ impl FollowerWatch {
             _ if manifest.is_awaiting_first_copy() => {
                 "the follower has copied no version yet".into()
             }
-            cause => cause?,
+            cause => cause.filter(|_| !state.is_marker_deleted)?,
         };
         Some(FollowerOutage { polled_at: *polled_at, cause })
     }
@@ -212,37 +228,25 @@ impl FollowerWatch {
         let policy = RetryPolicy::persist_for(Duration::ZERO);
         let store = self.volume.get_store().with_retry_policy(policy);
         let object = store.get(FOLLOWER_RECORD_KEY).await?;
-        let record =
-            object.and_then(|object| Envelope::decode(FOLLOWER_RECORD_KEY, &object.body).ok());
-        self.check_throttling(&store, &record, sent_at).await?;
-        self.state.lock().record_reply(record, sent_at, self.volume.get_time());
-        Ok(())
-    }
-
-    /// Records whether throttling can explain that a poll at `sent_at` has returned `record` again.
-    async fn check_throttling(
-        &self,
-        store: &Store,
-        record: &Option<FollowerRecord>,
-        sent_at: Duration,
-    ) -> pailfs_store::Result<()> {
-        let is_due = |state: &WatchState| {
-            state.last_reply.as_ref().is_some_and(|(_, last_record)| last_record == record)
-                && sent_at >= state.unchanged_since + THROTTLING_CHECK_DELAY
+        let record = object
+            .and_then(|object| FollowerRecord::decode(FOLLOWER_RECORD_KEY, &object.body).ok());
+        let is_due = self.state.lock().is_check_due(&record, sent_at);
+        // A record that reports an outage can be of any age, also if this reader has not seen it before.
+        let needs_marker = |record: &FollowerRecord| {
+            record.has_unthrottled_marker && (is_due || record.interruption.is_some())
         };
-        if !is_due(&self.state.lock()) {
-            return Ok(());
+        let is_marker_deleted = record.as_ref().is_some_and(needs_marker)
+            && store.get_optional(UNTHROTTLED_KEY).await?.is_none();
+        if is_due && !is_marker_deleted && self.state.lock().unthrottled_at.is_none() {
+            let is_throttled = self.write_probe.detect_throttling().await;
+            let (mut state, now) = (self.state.lock(), self.volume.get_time());
+            match state.is_check_due(&record, sent_at) {
+                true if is_throttled => state.restart_silence(now),
+                true => state.unthrottled_at = state.unthrottled_at.or(Some(now)),
+                false => {}
+            }
         }
-        let has_marker = record.as_ref().is_some_and(|record| record.has_unthrottled_marker);
-        let needs_probe = self.state.lock().unthrottled_at.is_none();
-        let is_throttled = (has_marker && store.get_optional(UNTHROTTLED_KEY).await?.is_none())
-            || (needs_probe && self.write_probe.detect_throttling().await);
-        let (mut state, now) = (self.state.lock(), self.volume.get_time());
-        if is_throttled {
-            state.restart_silence(now);
-        } else if needs_probe && is_due(&state) {
-            state.unthrottled_at.get_or_insert(now);
-        }
+        self.state.lock().record_reply(record, is_marker_deleted, sent_at, self.volume.get_time());
         Ok(())
     }
 

@@ -179,7 +179,7 @@ impl Follower {
         tokio::select! {
             biased;
             error = self.run_sessions() => error,
-            never = self.marker.delete_while_throttled(self.target.get_store()) => match never {},
+            never = self.marker.delete_while_throttled(self.source.get_store(), self.target.get_store()) => match never {},
         }
     }
 

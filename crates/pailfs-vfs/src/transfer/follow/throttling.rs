@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, FollowerRecord};
 use pailfs_engine::{Result, UNTHROTTLED_KEY};
-use pailfs_store::Store;
+use pailfs_store::{MIN_OUTAGE_DURATION, Store};
 use tokio::time::sleep;
 
 /// The marker is deleted once a write has been deferred for this long.
@@ -25,11 +25,14 @@ pub(super) struct UnthrottledMarker {
 }
 
 impl UnthrottledMarker {
-    /// Deletes the marker whenever `target` defers this process's writes, also before its takeover.
-    pub async fn delete_while_throttled(&self, target: &Store) -> Infallible {
+    /// Deletes the marker whenever `target` defers this process's writes, also before its takeover. In an
+    /// outage of `source` it keeps the marker, so that the replica's readers continue.
+    pub async fn delete_while_throttled(&self, source: &Store, target: &Store) -> Infallible {
         loop {
             sleep(CHECK_INTERVAL).await;
-            while target.is_deferring_writes(MIN_THROTTLING_DURATION) {
+            while target.is_deferring_writes(MIN_THROTTLING_DURATION)
+                && source.get_failure_duration() < MIN_OUTAGE_DURATION
+            {
                 // This future can be dropped during the DELETE, and a PUT can overtake it.
                 self.may_be_deleted.store(true, Relaxed);
                 drop(target.delete(&[UNTHROTTLED_KEY.into()]).await);
