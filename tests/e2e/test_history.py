@@ -4,7 +4,7 @@ import json
 import os
 import shlex
 import time
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta, timezone
 
 import duckdb
 import pytest
@@ -167,7 +167,23 @@ def test_history_survives_steps_of_the_clock_and_expires_in_real_time(
     run_successfully("retention", url, "2s")
     run_successfully("gc", url)
     assert (len(list_history(url)), count_stored_files(store)) == (1, 1)
-    assert export_files(url, tmp_path / "newest", "--at=1d") == versions[-1][0]
+    previous_day = datetime.now(UTC) + timedelta(days=91)
+    assert export_files(url, tmp_path / "newest", f"--at={previous_day}") == versions[-1][0]
+
+
+@pytest.mark.emulator_only
+@pytest.mark.parametrize("offset_seconds", [7200, -7200])
+def test_age_beyond_a_step_of_the_clock_is_refused(
+    store, url, start_mount, tmp_path, offset_seconds
+):
+    write_version(start_mount, url)
+    store.set_clock_offset(offset_seconds)
+    assert "clock has stepped" in run_expecting_error("verify", url, "--at=1h")
+    # The next commit records the step, for every machine.
+    files, _ = write_version(start_mount, url)
+    assert "clock has stepped" in run_expecting_error("verify", url, "--at=1h")
+    wait_until(lambda: run_pailfs("verify", url, "--at=3s").returncode == 0)
+    assert export_files(url, tmp_path / "newest", "--at=1ms") == files
 
 
 @pytest.mark.emulator_only

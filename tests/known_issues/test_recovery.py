@@ -17,7 +17,9 @@ BLOCK_BYTES = 16384
 
 
 @pytest.mark.emulator_only
+@pytest.mark.format_2
 def test_age_ignores_a_step_of_the_clock_of_the_store(store, url, tmp_path):
+    """Without a journal, as on another machine, the clocks of the writer are unknown."""
     import_generated_file(url, tmp_path, 1)
     store.set_clock_offset(2 * 60 * 60)
     result = run_pailfs("verify", url, "--at=1h")

@@ -30,6 +30,26 @@ pub struct CommitJournal {
     /// The consecutive predecessors that no segment is known to have, oldest first.
     #[prost(message, repeated, tag = "4")]
     pub entries: Vec<JournalEntry>,
+    /// The writer's own clocks at the newest commit. Meaningless in a rebuilt predecessor.
+    #[prost(message, optional, tag = "5")]
+    pub host_clocks: Option<HostClocks>,
+    /// The time of the first commit after the last step of the store's clock that a writer has detected.
+    #[prost(uint64, optional, tag = "6")]
+    pub step_microseconds: Option<u64>,
+}
+
+/// The two clocks of one machine at one instant.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct HostClocks {
+    /// The hash of the boot id, which identifies the monotonic clock.
+    #[prost(fixed64, tag = "1")]
+    pub boot_hash: u64,
+    /// The time on that clock.
+    #[prost(uint64, tag = "2")]
+    pub monotonic_seconds: u64,
+    /// The time since 1970 on the wall clock.
+    #[prost(uint64, tag = "3")]
+    pub wall_seconds: u64,
 }
 
 /// One earlier manifest.

@@ -30,7 +30,7 @@ pub use envelope::{Envelope, Format, TaggedRecord, decode_fields, decode_value, 
 pub use heartbeat::{DormancyRecord, Heartbeat, HeartbeatRequest, OwnerRecord};
 pub use history_summary::{FirstListing, HistorySummary, VersionRange};
 pub(crate) use journal::convert_commit_time;
-pub use journal::{CommitJournal, JournalEntry};
+pub use journal::{CommitJournal, HostClocks, JournalEntry};
 pub use layer::{Entry, Index, Key, Layer, TableRef, Value};
 pub use lease::LeaseRecord;
 pub use lineage::{CopyReceipt, Lineage};

@@ -18,6 +18,7 @@
 //! See journal/commit-journal.md.
 
 mod clock;
+mod clock_steps;
 mod listing;
 mod opening;
 mod recorder;

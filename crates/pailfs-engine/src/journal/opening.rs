@@ -193,6 +193,9 @@ impl Reader {
                 (Some(time), _) | (None, TimeSelector::Absolute(time)) => time,
                 (None, TimeSelector::Age(age)) => {
                     let now = volume.read_store_clock_as_reader().await?.estimate_time(started_at);
+                    if let Some(journal) = journal.head.get_journal().filter(|_| !age.is_zero()) {
+                        journal.check_age(volume, age, now, started_at)?;
+                    }
                     now.checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH)
                 }
             };

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 
+use super::clock_steps::HostClockReader;
 use super::{SegmentName, StoreClock};
 use crate::format::{CommitJournal, Envelope, Manifest, ObjectId};
 use crate::keys::MANIFEST_KEY;
@@ -35,6 +36,7 @@ const MAX_HIDDEN_STEP_MICROSECONDS: u64 = 2_000_000;
 /// One writer's state of the journal.
 pub(crate) struct JournalRecorder {
     pub clock: StoreClock,
+    host_clocks: HostClockReader,
     /// Set once `clock` may date a commit.
     pub is_clock_ready: SetOnce<()>,
     /// The inline objects of this writer that the head can carry. An inherited one may never be uploaded,
@@ -52,6 +54,7 @@ impl JournalRecorder {
     pub fn new(volume: &Volume) -> Self {
         Self {
             clock: StoreClock::new(volume),
+            host_clocks: HostClockReader::new(volume),
             is_clock_ready: SetOnce::new(),
             inline_uploads: Mutex::default(),
             stored_version: AtomicU64::default(),
@@ -77,13 +80,19 @@ impl JournalRecorder {
         manifest.record_predecessor(previous, |object_id| stored_ids.contains(object_id));
         let Some(journal) = &mut manifest.journal else { return };
         if manifest.sync_version != previous.sync_version {
-            let time = self.clock.estimate_time(now).duration_since(SystemTime::UNIX_EPOCH);
+            let (time, clocks) = (self.clock.estimate_time(now), self.host_clocks.read_clocks(now));
+            let has_stepped = journal.detect_step(clocks, time).is_some();
+            let time = time.duration_since(SystemTime::UNIX_EPOCH);
             let microseconds = time.unwrap_or_default().as_micros() as u64;
             let successor = journal.commit_microseconds.map(|last| last.saturating_add(1));
             let is_small_step = |time: &u64| {
                 (microseconds..microseconds + MAX_HIDDEN_STEP_MICROSECONDS).contains(time)
             };
             journal.commit_microseconds = successor.filter(is_small_step).or(Some(microseconds));
+            journal.host_clocks = clocks;
+            if has_stepped {
+                journal.step_microseconds = journal.commit_microseconds;
+            }
         }
         let start = Version(self.start_version.load(Relaxed)).min(previous.version);
         journal.raise_start(start, manifest.sync_version);
