@@ -5,112 +5,137 @@
 //!
 //! Invariants:
 //!
-//! - Each write has a connection of its own, and the daemon applies them in any order. So a read or
-//!   a write first waits for the writes that overlap it, and any other change waits for all.
+//! - All pending writes are on one connection, so the daemon applies them in order. Its send buffer
+//!   bounds their size.
+//! - A read first waits for the writes that overlap it, and any other change waits for all.
 //! - A write is removed only after its reply has been received, and its error has ended the session.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 
+use crate::Result;
 use crate::connection::{CHECK_INTERVAL, Connection};
+use crate::connection_pool::ConnectionPool;
 
-/// A write waits until fewer than this many are pending. Each holds its payload in the daemon.
-const MAX_PENDING_COUNT: usize = 4;
-
-/// Identifies a write. Later writes have greater numbers.
-pub(crate) type WriteNumber = u64;
+/// Given how long a call has been blocked, returns an error if it should end.
+type WaitCheck<'a> = &'a dyn Fn(Duration) -> Result<()>;
 
 #[derive(Default)]
 pub(crate) struct PendingWrites {
+    /// Held while a write is sent.
+    sending: Mutex<()>,
+    /// Held while a thread waits for the next reply.
+    receiving: Mutex<()>,
+    /// Never held during a wait.
     state: Mutex<State>,
-    state_changed: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    writes: BTreeMap<WriteNumber, PendingWrite>,
-    next_number: WriteNumber,
+    connection: Option<Arc<Connection>>,
+    /// Whether `connection` ends with a part of a request, which the daemon discards at its close.
+    is_truncated: bool,
+    /// The offsets that each write changes. Two handles can name one file, so none is recorded.
+    ranges: VecDeque<Range<u64>>,
+    /// The number of writes before those.
+    finished_count: u64,
 }
 
-struct PendingWrite {
-    /// The offsets that it changes. Two handles can name one file, so the handle is not compared.
-    range: Range<u64>,
-    /// `None` while a thread waits for the reply.
-    connection: Option<Connection>,
-}
-
-/// A request that must follow some pending writes.
-pub(crate) enum Access {
-    Read(Range<u64>),
-    Write(Range<u64>),
-    /// Follows all of them.
-    Barrier,
+/// The right to send the next write.
+pub(crate) struct Sender<'a> {
+    writes: &'a PendingWrites,
+    _guard: MutexGuard<'a, ()>,
 }
 
 impl PendingWrites {
-    /// Adds a write of `range` that has been sent on `connection`.
-    pub fn add_write(&self, range: Range<u64>, connection: Connection) -> WriteNumber {
-        let mut state = self.state.lock();
-        let number = state.next_number;
-        state.next_number += 1;
-        state.writes.insert(number, PendingWrite { range, connection: Some(connection) });
-        number
-    }
-
-    /// Returns the writes that must end before `access` is sent.
-    pub fn list_predecessors(&self, access: &Access) -> Vec<WriteNumber> {
-        let state = self.state.lock();
-        let precedes = |index: usize, write: &PendingWrite| {
-            let overlaps =
-                |range: &Range<u64>| range.start < write.range.end && write.range.start < range.end;
-            match access {
-                Access::Read(range) => overlaps(range),
-                Access::Write(range) => {
-                    overlaps(range) || state.writes.len() - index >= MAX_PENDING_COUNT
-                }
-                Access::Barrier => true,
+    /// Waits until no other thread sends a write.
+    pub fn lock_sender(&self, check_wait: WaitCheck) -> Result<Sender<'_>> {
+        let started_at = Instant::now();
+        loop {
+            if let Some(_guard) = self.sending.try_lock_for(CHECK_INTERVAL) {
+                return Ok(Sender { writes: self, _guard });
             }
-        };
-        let writes = state.writes.iter().enumerate();
-        writes.filter(|(index, (_, write))| precedes(*index, write)).map(|(_, (&n, _))| n).collect()
-    }
-
-    /// Waits up to [`CHECK_INTERVAL`] for the write `number`, and returns whether it has ended.
-    /// `receive_reply` gets its connection once that is readable.
-    pub fn wait_for_write(&self, number: WriteNumber, receive_reply: impl Fn(Connection)) -> bool {
-        let mut state = self.state.lock();
-        let Some(write) = state.writes.get_mut(&number) else { return true };
-        let Some(connection) = write.connection.take() else {
-            let is_awaited = |state: &mut State| {
-                state.writes.get(&number).is_some_and(|write| write.connection.is_none())
-            };
-            self.state_changed.wait_while_for(&mut state, is_awaited, CHECK_INTERVAL);
-            return !state.writes.contains_key(&number);
-        };
-        let range = write.range.clone();
-        let unanswered = MutexGuard::unlocked(&mut state, || {
-            if !connection.wait_until_readable(CHECK_INTERVAL) {
-                return Some(connection);
-            }
-            receive_reply(connection);
-            None
-        });
-        let has_ended = unanswered.is_none();
-        if has_ended {
-            state.writes.remove(&number);
-        } else {
-            state.writes.insert(number, PendingWrite { range, connection: unanswered });
+            check_wait(started_at.elapsed())?;
         }
-        self.state_changed.notify_all();
-        has_ended
     }
 
-    /// Returns a write whose reply has arrived.
-    pub fn find_answered_write(&self) -> Option<WriteNumber> {
-        let is_answered =
-            |write: &PendingWrite| write.connection.as_ref().is_some_and(Connection::is_readable);
-        self.state.lock().writes.iter().find(|(_, write)| is_answered(write)).map(|(&n, _)| n)
+    /// Returns how many of the session's writes must have finished before an access to `range`.
+    pub fn count_predecessors(&self, range: &Range<u64>) -> u64 {
+        let state = self.state.lock();
+        let overlaps = |other: &Range<u64>| range.start < other.end && other.start < range.end;
+        state
+            .ranges
+            .iter()
+            .rposition(overlaps)
+            .map_or(0, |index| state.finished_count + 1 + index as u64)
+    }
+
+    /// Receives replies until `write_count` writes have finished, and returns whether they have. Waits
+    /// up to `timeout` for each. `receive_reply` returns false if the write has failed.
+    pub fn receive_replies(
+        &self,
+        write_count: u64,
+        timeout: Duration,
+        receive_reply: impl Fn(&Connection) -> bool,
+    ) -> bool {
+        let is_finished = || self.state.lock().finished_count >= write_count;
+        while !is_finished() {
+            let Some(_guard) = self.receiving.try_lock_for(timeout) else { break };
+            let state = self.state.lock();
+            let is_awaited = state.finished_count < write_count && !state.ranges.is_empty();
+            let Some(connection) = state.connection.clone().filter(|_| is_awaited) else { break };
+            drop(state);
+            if !(connection.wait_until_readable(timeout) && receive_reply(&connection)) {
+                break;
+            }
+            drop(connection);
+            let mut state = self.state.lock();
+            state.ranges.pop_front();
+            state.finished_count += 1;
+        }
+        is_finished()
+    }
+
+    /// Returns the connection to `pool`, unless a write is pending or being sent.
+    pub fn release_connection(&self, pool: &ConnectionPool) {
+        let mut state = self.state.lock();
+        let is_idle = state.ranges.is_empty();
+        let connection =
+            state.connection.take_if(|shared| is_idle && Arc::strong_count(shared) == 1);
+        if let Some(connection) = connection.and_then(Arc::into_inner)
+            && !std::mem::take(&mut state.is_truncated)
+        {
+            pool.add_idle_connection(connection);
+        }
+    }
+}
+
+impl Sender<'_> {
+    /// Whether no further write can be sent before [`PendingWrites::release_connection`].
+    pub fn is_truncated(&self) -> bool {
+        self.writes.state.lock().is_truncated
+    }
+
+    /// Runs `send` for a write of `range`, on the connection of the pending writes, or else on one
+    /// from `connect`. Returns the number of the session's writes, including this one.
+    pub fn send_write(
+        self,
+        range: Range<u64>,
+        connect: impl FnOnce() -> Result<Connection>,
+        send: impl FnOnce(&Connection) -> Result<()>,
+    ) -> Result<u64> {
+        assert!(!self.is_truncated(), "the daemon would read the request as a payload");
+        let shared = self.writes.state.lock().connection.clone();
+        let connection = shared.map_or_else(|| connect().map(Arc::new), Ok)?;
+        let result = send(&connection);
+        let mut state = self.writes.state.lock();
+        (state.connection, state.is_truncated) = (Some(connection), result.is_err());
+        result?;
+        state.ranges.push_back(range);
+        Ok(state.finished_count + state.ranges.len() as u64)
     }
 }

@@ -1,6 +1,7 @@
 //! A session with a daemon: a pool of connections, and the lifetime of the client's handles.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::connection_pool::{Call, ConnectionPool};
 use crate::daemon_requests::end_session;
-use crate::pending_writes::{Access, PendingWrites, WriteNumber};
+use crate::pending_writes::PendingWrites;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
 use crate::thread_check::{check_start_of_wait, check_thread_wait};
 use crate::writer_group::GroupMembership;
@@ -19,6 +20,9 @@ use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
 /// How long a writer's call waits for an idle connection, or a file descriptor for a new one.
 const DESCRIPTOR_TIMEOUT: Duration = Duration::from_secs(60);
 const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Overlaps every write.
+pub(crate) const ALL_OFFSETS: Range<u64> = 0..u64::MAX;
 
 thread_local! {
     static HAS_READ_MISSED: Cell<bool> = const { Cell::new(false) };
@@ -172,12 +176,14 @@ impl Session {
     ) -> Result<T> {
         self.check_failure()?;
         let mut exchange = || {
-            let (mut call, connection) = self.send_request(request, &[])?;
+            let is_read = matches!(request, Request::Read { .. });
+            let (mut call, connection) = self.start_call(is_read)?;
+            connection.send_request(request, &[], &|blocked_for| self.check_wait(blocked_for))?;
             let check_reply_wait = |blocked_for| {
                 let check = || check_interrupt(blocked_for).and(check_thread_wait(blocked_for));
                 self.check_reply_wait(&connection, check)
             };
-            if let Request::Read { .. } = request {
+            if is_read {
                 check_start_of_wait(&connection)?;
             }
             let reply = connection.receive_reply(output, &check_reply_wait)?;
@@ -197,23 +203,21 @@ impl Session {
         self.check_failure().err().unwrap_or_else(|| self.record_failure(error))
     }
 
-    /// Returns the call of `request`, and the connection on which its reply arrives.
-    fn send_request(&self, request: &Request, payload: &[u8]) -> Result<(Call<'_>, Connection)> {
-        let check_wait = |blocked_for| {
-            self.check_failure()?;
-            (self.check_interrupt)(blocked_for)
-        };
-        let is_read = matches!(request, Request::Read { .. });
+    /// Returns an error if a call that has been blocked for `blocked_for` should end.
+    fn check_wait(&self, blocked_for: Duration) -> Result<()> {
+        self.check_failure()?;
+        (self.check_interrupt)(blocked_for)
+    }
+
+    /// Returns a call and its connection.
+    fn start_call(&self, is_read: bool) -> Result<(Call<'_>, Connection)> {
+        let check_wait = |blocked_for| self.check_wait(blocked_for);
         let mut call = self.pool.start_call(is_read, &check_wait)?;
         let started_at = Instant::now();
         let mut new_connection = None;
-        let connection = loop {
+        loop {
             if let Some(connection) = call.take_connection(new_connection.take()) {
-                break connection;
-            }
-            if let Some(number) = self.pending_writes.find_answered_write() {
-                self.finish_write(number)?;
-                continue;
+                return Ok((call, connection));
             }
             match self.join_session(&check_wait) {
                 Ok(Some(connection)) => {
@@ -233,52 +237,63 @@ impl Session {
             let blocked_for = started_at.elapsed();
             check_wait(blocked_for).and_then(|()| check_thread_wait(blocked_for))?;
             std::thread::sleep((blocked_for / 4).clamp(DESCRIPTOR_RETRY_INTERVAL, CHECK_INTERVAL));
-        };
-        connection.send_request(request, payload, &check_wait)?;
-        Ok((call, connection))
+            // The session's only connection can be that of writes which have finished.
+            self.receive_write_replies(u64::MAX, Duration::ZERO);
+            self.pending_writes.release_connection(&self.pool);
+        }
     }
 
     /// Sends a write of `payload` to `offset` of the file `handle`, and does not wait for its reply.
-    pub(crate) fn start_write(
-        &self,
-        handle: u64,
-        offset: u64,
-        payload: &[u8],
-    ) -> Result<WriteNumber> {
-        let range = offset..offset + payload.len() as u64;
-        self.finish_pending_writes(&Access::Write(range.clone()))?;
-        match self.send_request(&Request::Write { handle, offset }, payload) {
-            Ok((_, connection)) => Ok(self.pending_writes.add_write(range, connection)),
-            Err(error) if error.kind == ErrorKind::Disconnected => {
-                Err(self.record_connection_error(error))
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Waits until the daemon has applied the pending writes that precede `access`.
-    pub(crate) fn finish_pending_writes(&self, access: &Access) -> Result<()> {
-        // In a forked child, another thread can have left the lock held.
+    /// Returns the argument of [`Self::finish_writes`] that waits for it.
+    pub(crate) fn start_write(&self, handle: u64, offset: u64, payload: &[u8]) -> Result<u64> {
+        // In a forked child, another thread can have left a lock held.
         self.check_failure()?;
-        let numbers = self.pending_writes.list_predecessors(access);
-        numbers.into_iter().try_for_each(|number| self.finish_write(number))
+        let check_wait =
+            |blocked_for| self.check_wait(blocked_for).and(check_thread_wait(blocked_for));
+        let sender = self.pending_writes.lock_sender(&check_wait)?;
+        if sender.is_truncated() {
+            self.finish_overlapping_writes(ALL_OFFSETS)?;
+        }
+        self.receive_write_replies(u64::MAX, Duration::ZERO);
+        self.check_failure()?;
+        let (request, range) =
+            (Request::Write { handle, offset }, offset..offset + payload.len() as u64);
+        let connect = || self.start_call(false).map(|(_, connection)| connection);
+        let send =
+            |connection: &Connection| connection.send_request(&request, payload, &check_wait);
+        sender.send_write(range, connect, send).map_err(|error| match error.kind {
+            ErrorKind::Disconnected => self.record_connection_error(error),
+            _ => error,
+        })
     }
 
-    /// Waits until the daemon has applied the write `number`. It stays pending after an interrupt.
-    pub(crate) fn finish_write(&self, number: WriteNumber) -> Result<()> {
-        let receive_reply =
-            |connection: Connection| match connection.receive_reply::<()>(&mut [], &|_| Ok(())) {
-                Ok(Ok(())) => self.pool.add_idle_connection(connection),
-                Ok(Err(error)) => drop(self.record_failure(error)),
-                Err(error) => drop(self.record_connection_error(error)),
-            };
+    /// Waits until the daemon has applied the pending writes that overlap `range`.
+    pub(crate) fn finish_overlapping_writes(&self, range: Range<u64>) -> Result<()> {
+        self.check_failure()?;
+        self.finish_writes(self.pending_writes.count_predecessors(&range))
+    }
+
+    /// Waits until the daemon has applied the session's first `write_count` writes. They stay pending
+    /// after an interrupt.
+    pub(crate) fn finish_writes(&self, write_count: u64) -> Result<()> {
         let started_at = Instant::now();
-        while !self.pending_writes.wait_for_write(number, receive_reply) {
-            self.check_failure()?;
+        while !self.receive_write_replies(write_count, CHECK_INTERVAL) {
             let blocked_for = started_at.elapsed();
-            (self.check_interrupt)(blocked_for).and(check_thread_wait(blocked_for))?;
+            self.check_wait(blocked_for).and(check_thread_wait(blocked_for))?;
         }
+        self.pending_writes.release_connection(&self.pool);
         self.check_failure()
+    }
+
+    /// See [`PendingWrites::receive_replies`]. An error ends the session.
+    fn receive_write_replies(&self, write_count: u64, timeout: Duration) -> bool {
+        self.pending_writes.receive_replies(write_count, timeout, |connection| {
+            match connection.receive_reply::<()>(&mut [], &|_| Ok(())) {
+                Ok(reply) => reply.map_err(|error| self.record_failure(error)),
+                Err(error) => Err(self.record_connection_error(error)),
+            }
+            .is_ok()
+        })
     }
 
     /// Returns an error if the wait for a reply on `connection` should end. Only the reply tells

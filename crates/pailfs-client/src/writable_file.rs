@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::pending_writes::Access;
 use crate::protocol::{MAX_PAYLOAD_BYTES, Request};
-use crate::session::select_error;
+use crate::session::{ALL_OFFSETS, select_error};
 use crate::{Error, ErrorKind, Result, Session};
 
 /// DuckDB appends to its WAL 4 KiB at a time. Appends are sent once they reach this size.
@@ -56,7 +55,7 @@ impl WritableFile {
     /// Fills `buffer` from `offset`.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.send_appends(&mut self.end.lock())?;
-        self.session.finish_pending_writes(&Access::Read(offset..offset + buffer.len() as u64))?;
+        self.session.finish_overlapping_writes(offset..offset + buffer.len() as u64)?;
         self.session.read_at(self.handle, 0, offset, buffer, &|| Ok(()))
     }
 
@@ -66,7 +65,7 @@ impl WritableFile {
     }
 
     /// Like [`Self::write_at`], but can return before the daemon has applied the write, whose error a
-    /// later call then returns. Reads and other changes follow it. Calls run concurrently.
+    /// later call then returns. Reads and other changes follow it.
     pub fn start_write(&self, offset: u64, data: &[u8]) -> Result<()> {
         let start_write =
             |(offset, payload)| self.session.start_write(self.handle, offset, payload).map(drop);
@@ -127,13 +126,13 @@ impl WritableFile {
 
     fn send_write(&self, offset: u64, data: &[u8]) -> Result<()> {
         split_payloads(offset, data).try_for_each(|(offset, payload)| {
-            self.session.finish_pending_writes(&Access::Barrier)?;
-            self.session.finish_write(self.session.start_write(self.handle, offset, payload)?)
+            self.session.finish_overlapping_writes(ALL_OFFSETS)?;
+            self.session.finish_writes(self.session.start_write(self.handle, offset, payload)?)
         })
     }
 
     fn send_change(&self, request: &Request) -> Result<()> {
-        let result = self.session.finish_pending_writes(&Access::Barrier);
+        let result = self.session.finish_overlapping_writes(ALL_OFFSETS);
         let result = result.and_then(|()| self.session.call_daemon(request));
         result.map_err(convert_interrupt).map_err(|error| {
             select_error(request, error.clone(), self.session.record_failure(error))

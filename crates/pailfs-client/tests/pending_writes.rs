@@ -18,18 +18,21 @@ thread_local! {
     static IS_INTERRUPTED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// The reads and changes that the daemon has received, each with its connection.
-struct Requests(Receiver<(Request, UnixStream)>);
+/// Takes the result of a write. Until then, the daemon does not read from that write's connection.
+type WriteReply = Sender<Result<()>>;
+
+/// The reads and changes that the daemon has received.
+struct Requests(Receiver<(Request, WriteReply)>);
 
 impl Requests {
-    /// Returns the connection of the next request, which must be a write to `expected_offset`.
+    /// Waits for the next request, which must be a write to `expected_offset`.
     #[track_caller]
-    fn receive_write(&self, expected_offset: u64) -> UnixStream {
-        let (request, stream) = self.0.recv().expect("the daemon is running");
+    fn receive_write(&self, expected_offset: u64) -> WriteReply {
+        let (request, reply) = self.0.recv().expect("the daemon is running");
         let is_expected =
             matches!(request, Request::Write { offset, .. } if offset == expected_offset);
         assert!(is_expected, "{request:?} is not a write to {expected_offset}");
-        stream
+        reply
     }
 
     fn list_received(&self) -> Vec<String> {
@@ -39,7 +42,7 @@ impl Requests {
 
 fn serve_connection(
     mut stream: UnixStream,
-    sender: &Sender<(Request, UnixStream)>,
+    sender: &Sender<(Request, WriteReply)>,
 ) -> io::Result<()> {
     loop {
         let mut prefix = [0; FRAME_PREFIX_BYTES];
@@ -48,25 +51,26 @@ fn serve_connection(
         let mut frame = vec![0; message_length + payload_length];
         stream.read_exact(&mut frame)?;
         let request = decode_message(&frame[..message_length]).expect("a valid request");
+        let (write_reply, write_result) = channel();
         let reply = match request {
+            Request::WaitForFailure => continue,
             Request::Hello { .. } => encode_frame(&Result::Ok(1u64), 0),
             Request::OpenFile { .. } => encode_frame(&Result::Ok(Some((1u64, 0u64))), 0),
             Request::EndSession { .. } => encode_frame(&Result::Ok(false), 0),
             Request::Read { length, .. } => {
+                drop(sender.send((request, write_reply)));
                 let payload = vec![0; length as usize];
                 [encode_frame(&Result::Ok(false), payload.len()), payload].concat()
             }
-            Request::Write { .. } | Request::WaitForFailure => Vec::new(),
-            _ => encode_frame(&Result::Ok(()), 0),
+            Request::Write { .. } => {
+                drop(sender.send((request, write_reply)));
+                encode_frame(&write_result.recv().map_err(io::Error::other)?, 0)
+            }
+            _ => {
+                drop(sender.send((request, write_reply)));
+                encode_frame(&Result::Ok(()), 0)
+            }
         };
-        if let Request::Read { .. }
-        | Request::Write { .. }
-        | Request::Sync { .. }
-        | Request::Flush { .. }
-        | Request::SetSize { .. } = request
-        {
-            drop(sender.send((request, stream.try_clone()?)));
-        }
         stream.write_all(&reply)?;
     }
 }
@@ -91,8 +95,8 @@ fn open_file() -> (WritableFile, Requests) {
     (file.expect("the file exists"), Requests(receiver))
 }
 
-fn send_reply(mut stream: UnixStream, result: &Result<()>) {
-    stream.write_all(&encode_frame(result, 0)).expect("the client keeps the connection");
+fn send_reply(reply: WriteReply, result: &Result<()>) {
+    reply.send(result.clone()).expect("the daemon waits for the result");
 }
 
 /// Runs `call`, and interrupts its first wait.
@@ -104,35 +108,46 @@ fn run_until_blocked(call: impl FnOnce() -> Result<()>) -> Option<ErrorKind> {
 }
 
 #[test]
-fn sends_a_bounded_number_of_writes_without_a_reply() {
+fn writes_return_before_their_replies_and_arrive_in_order() {
     let (file, requests) = open_file();
-    let start_write = |offset| {
-        file.start_write(offset, &BLOCK).unwrap();
-        requests.receive_write(offset)
-    };
-    let [first, others @ ..] = [0, 100, 200, 300].map(start_write);
-    assert_eq!(run_until_blocked(|| file.start_write(400, &BLOCK)), Some(ErrorKind::Interrupted));
-    send_reply(first, &Ok(()));
-    send_reply(start_write(500), &Ok(()));
-    others.into_iter().for_each(|stream| send_reply(stream, &Ok(())));
+    let offsets = [300, 100, 200, 100, 0, 500, 400, 100];
+    offsets.into_iter().for_each(|offset| file.start_write(offset, &BLOCK).unwrap());
+    offsets.into_iter().for_each(|offset| send_reply(requests.receive_write(offset), &Ok(())));
     file.sync().unwrap();
     assert_eq!(requests.list_received(), ["Sync { handle: 1 }"]);
 }
 
 #[test]
-fn only_an_overlapping_read_or_write_waits_for_a_pending_write() {
+fn an_interrupt_during_a_send_discards_only_that_write() {
     let (file, requests) = open_file();
-    file.start_write(100, &BLOCK).unwrap();
+    // The first write opens the connection. The others fill its send buffer.
+    file.start_write(0, &BLOCK).unwrap();
+    let block = vec![1; 100_001];
+    let is_sent = |offset: &u64| run_until_blocked(|| file.start_write(*offset, &block)).is_none();
+    let sent_offsets: Vec<u64> = [0].into_iter().chain((1..1000).take_while(is_sent)).collect();
+    assert!(sent_offsets.len() < 100, "{} writes are pending", sent_offsets.len());
+    assert_eq!(run_until_blocked(|| file.start_write(1000, &BLOCK)), Some(ErrorKind::Interrupted));
+    sent_offsets.into_iter().for_each(|offset| send_reply(requests.receive_write(offset), &Ok(())));
+    file.start_write(2000, &block).unwrap();
+    send_reply(requests.receive_write(2000), &Ok(()));
+    file.sync().unwrap();
+    assert_eq!(requests.list_received(), ["Sync { handle: 1 }"]);
+}
+
+#[test]
+fn only_an_overlapping_read_waits_for_a_pending_write() {
+    let (file, requests) = open_file();
+    [1000, 100].into_iter().for_each(|offset| file.start_write(offset, &BLOCK).unwrap());
+    send_reply(requests.receive_write(1000), &Ok(()));
     let pending = requests.receive_write(100);
     for offset in [1, 100, 199] {
         let expected = Some(ErrorKind::Interrupted);
         assert_eq!(run_until_blocked(|| file.read_at(offset, &mut [0; 100])), expected);
-        assert_eq!(run_until_blocked(|| file.start_write(offset, &BLOCK)), expected);
     }
-    for offset in [0, 200] {
+    for offset in [0, 200, 1000] {
         file.read_at(offset, &mut [0; 100]).unwrap();
     }
-    assert_eq!(requests.list_received().len(), 2);
+    assert_eq!(requests.list_received().len(), 3);
     send_reply(pending, &Ok(()));
     file.read_at(100, &mut [0; 100]).unwrap();
 }
