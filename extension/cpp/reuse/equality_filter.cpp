@@ -225,7 +225,7 @@ std::optional<EqualityFilter> EqualityFilter::FindFilter(ClientContext &context,
 	}
 	return best_keys.empty()
 	           ? std::nullopt
-			   : std::optional(EqualityFilter {best_position, EncodeKeys(best_keys), best_distinct_count});
+			   : std::optional(EqualityFilter {best_position, EncodeKeys(best_keys), best_keys, best_distinct_count});
 }
 
 } // namespace pailfs

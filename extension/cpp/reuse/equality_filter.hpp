@@ -14,6 +14,8 @@ struct EqualityFilter {
 	idx_t position;
 	// Each row that the query needs has one of these values. The filter can reject further rows.
 	rust::Box<ColumnValues> keys;
+	// The same values.
+	vector<Value> key_values;
 	// An estimate for the key column in the whole table.
 	idx_t distinct_count;
 };

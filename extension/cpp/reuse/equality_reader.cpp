@@ -8,6 +8,7 @@
 #include "duckdb/storage/table/column_segment.hpp"
 #include "duckdb/storage/table/standard_column_data.hpp"
 #include "private_members.hpp"
+#include "reuse/key_search.hpp"
 #include "reuse/row_gather.hpp"
 
 #include <numeric>
@@ -93,13 +94,15 @@ bool EqualityReader::ReadPiece() {
 			while (is_new && match_index < matches.size() && matches[match_index].row < start) {
 				match_index++;
 			}
-			if (is_new && !is_indexed &&
-			    !RowGroupCollection::InitializeScanInRowGroup(plan.context, scan_state.table_state, plan.collection,
-			                                                  node, start / STANDARD_VECTOR_SIZE,
-			                                                  node.GetRowStart() + end)) {
+			if (is_new) {
+				searched_rows.reset();
+			}
+			if (is_new && !is_indexed && !StartUnindexedRange(node, start, end)) {
 				continue;
 			}
-			if (is_indexed ? ReadMatches(row_group, end) : ScanVector(node.GetNode())) {
+			if (is_indexed      ? ReadMatches(row_group, end)
+			    : searched_rows ? ReadSearchedRows(row_group)
+			                    : ScanVector(node.GetNode())) {
 				return true;
 			}
 		}
@@ -129,6 +132,27 @@ bool EqualityReader::StartRowGroup(const RowGroupPlan &row_group) {
 	return true;
 }
 
+// For each vector with a match, DuckDB's scan of replayed rows decodes all strings of every column.
+bool EqualityReader::StartUnindexedRange(SegmentNode<RowGroup> &node, idx_t start, idx_t end) {
+	auto &key_column = plan.columns[plan.filter.position];
+	auto can_gather = !key_column.IsRowIdColumn();
+	for (idx_t position = 0; can_gather && position < plan.columns.size(); position++) {
+		can_gather =
+		    plan.columns[position].IsRowIdColumn() || !plan.GetColumnKind(node.GetNode(), position).is_compressed;
+	}
+	if (can_gather) {
+		searched_rows = SearchKeys(plan.context, plan.transaction, node.GetNode().GetRawColumnData(key_column),
+		                           plan.filter.key_values, start, end);
+	}
+	if (searched_rows) {
+		search_index = 0;
+		read_match_count += end - start;
+		return !searched_rows->empty();
+	}
+	return RowGroupCollection::InitializeScanInRowGroup(plan.context, scan_state.table_state, plan.collection, node,
+	                                                    start / STANDARD_VECTOR_SIZE, node.GetRowStart() + end);
+}
+
 bool EqualityReader::ScanVector(RowGroup &row_group) {
 	ScanOptions options(plan.transaction);
 	if (!row_group.PrepareScan(options, scan_state.table_state)) {
@@ -150,26 +174,51 @@ bool EqualityReader::ReadMatches(const RowGroupPlan &row_group, idx_t end_row) {
 	match_index += candidate_count;
 	piece_rows.resize(candidate_count);
 	std::transform(candidates, candidate_end, piece_rows.begin(), [](auto &match) { return match.row; });
-	// Fetch leaves `visible_matches` unchanged if all rows are visible.
-	auto row_count =
-	    row_group.node.GetNode().Fetch(plan.transaction, piece_rows.data(), candidate_count, visible_matches);
+	RemoveDeletedRows(row_group.node.GetNode());
+	auto row_count = piece_rows.size();
 	piece_matches.assign(candidates, candidates + row_count);
-	piece_rows.resize(row_count);
 	for (idx_t row = 0; row_count < candidate_count && row < row_count; row++) {
 		piece_matches[row] = candidates[visible_matches.get_index(row)];
-		piece_rows[row] = piece_matches[row].row;
 	}
-	if (row_count > 0) {
-		read_match_count += row_count;
-		integers.resize(row_count);
-		fetch_state.emplace().context = plan.context;
-		for (idx_t position = 0; position < plan.columns.size(); position++) {
-			ReadColumn(row_group, position);
-		}
-		piece.SetChildCardinality(row_count);
-		ApplyFilters(row_count);
-	}
+	read_match_count += row_count;
+	ReadRows(row_group);
 	return true;
+}
+
+bool EqualityReader::ReadSearchedRows(const RowGroupPlan &row_group) {
+	auto &rows = GetPresentValue(searched_rows);
+	auto count = MinValue<idx_t>(rows.size() - search_index, STANDARD_VECTOR_SIZE);
+	if (count == 0) {
+		return false;
+	}
+	piece_rows.assign(rows.data() + search_index, rows.data() + search_index + count);
+	search_index += count;
+	RemoveDeletedRows(row_group.node.GetNode());
+	ReadRows(row_group);
+	return true;
+}
+
+void EqualityReader::RemoveDeletedRows(RowGroup &row_group) {
+	// Fetch leaves `visible_matches` unchanged if all rows are visible.
+	auto row_count = row_group.Fetch(plan.transaction, piece_rows.data(), piece_rows.size(), visible_matches);
+	for (idx_t row = 0; row_count < piece_rows.size() && row < row_count; row++) {
+		piece_rows[row] = piece_rows[visible_matches.get_index(row)];
+	}
+	piece_rows.resize(row_count);
+}
+
+void EqualityReader::ReadRows(const RowGroupPlan &row_group) {
+	auto row_count = piece_rows.size();
+	if (row_count == 0) {
+		return;
+	}
+	integers.resize(row_count);
+	fetch_state.emplace().context = plan.context;
+	for (idx_t position = 0; position < plan.columns.size(); position++) {
+		ReadColumn(row_group, position);
+	}
+	piece.SetChildCardinality(row_count);
+	ApplyFilters(row_count);
 }
 
 void EqualityReader::ReadColumn(const RowGroupPlan &row_group, idx_t position) {
@@ -179,6 +228,8 @@ void EqualityReader::ReadColumn(const RowGroupPlan &row_group, idx_t position) {
 	if (column.IsRowIdColumn()) {
 		std::transform(piece_rows.begin(), piece_rows.end(), FlatVector::GetDataMutable<row_t>(result),
 		               [&](idx_t row) { return row_t(row_group.node.GetRowStart() + row); });
+	} else if (searched_rows) {
+		ReadUncopiedColumn(storage, position);
 	} else if (position == plan.filter.position) {
 		std::transform(piece_matches.begin(), piece_matches.end(), integers.begin(),
 		               [](auto &match) { return match.value; });

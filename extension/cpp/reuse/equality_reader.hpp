@@ -19,12 +19,20 @@ public:
 	void AddMetrics(OperatorMetrics &metrics) const;
 
 private:
-	// A piece is the matching rows of one scanned vector, or up to a vector of an index's matches. These three put the
-	// next one, which can be empty, into `piece`, or return false at the end of the task or the range.
+	// A piece is the matching rows of one scanned vector, or up to a vector of the matches of an index or a search.
+	// These four put the next one, which can be empty, into `piece`, or return false at the end of the task or the
+	// range.
 	bool ReadPiece();
 	bool ScanVector(RowGroup &row_group);
 	bool ReadMatches(const RowGroupPlan &row_group, idx_t end_row);
+	bool ReadSearchedRows(const RowGroupPlan &row_group);
 
+	// Starts a range that has no index. Returns false if it has no match.
+	bool StartUnindexedRange(SegmentNode<RowGroup> &node, idx_t start, idx_t end);
+	// Removes the deleted rows from `piece_rows`. If it does, `visible_matches` has the positions of the others.
+	void RemoveDeletedRows(RowGroup &row_group);
+	// Reads the columns of `piece_rows` into `piece`, and filters it.
+	void ReadRows(const RowGroupPlan &row_group);
 	bool StartRowGroup(const RowGroupPlan &row_group);
 	void ReadColumn(const RowGroupPlan &row_group, idx_t position);
 	void ReadUncopiedColumn(RowGroup &row_group, idx_t position);
@@ -39,6 +47,10 @@ private:
 	// The matches of the current row group, and the first one that has not been read.
 	rust::Vec<RowMatch> matches;
 	idx_t match_index = 0;
+	// Set if the current range is read by a search of its key column: its matches, and the first that has not been
+	// read.
+	std::optional<vector<idx_t>> searched_rows;
+	idx_t search_index = 0;
 	// For each row of an index's piece: its match, its row, and a column's integer.
 	vector<RowMatch> piece_matches;
 	vector<idx_t> piece_rows;
