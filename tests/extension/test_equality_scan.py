@@ -154,6 +154,25 @@ def test_replayed_rows_are_indexed_while_they_grow(reader, items_writer):
         assert count_row_groups(reader, queries[0])[0] == 1
 
 
+def test_replayed_rows_without_an_index_are_searched_by_their_key(reader, items_writer):
+    compare_answers(reader, items_writer, QUERIES[:1])
+    for first_row in range(ROW_COUNT, ROW_COUNT + 15_000, 5_000):
+        items_writer.execute(f"INSERT INTO items {build_rows(first_row, first_row + 5_000)}")
+    is_replayed = f"id >= {ROW_COUNT}"
+    for statements in [
+        f"""DELETE FROM items WHERE {is_replayed} AND id % 600 = 57;
+        UPDATE items SET amount = NULL, label = repeat('long', 2000)
+            WHERE {is_replayed} AND id % 1000 = 257;
+        UPDATE items SET tenant = 7, name = 'the tenant number 7', tenant_id = {TENANT_ID}
+            WHERE {is_replayed} AND id % 1100 = 0;
+        UPDATE items SET tenant = NULL, name = NULL WHERE {is_replayed} AND id % 1400 = 457""",
+        # So many rows match from here on that the search gives up.
+        f"UPDATE items SET tenant = 7 WHERE id >= {ROW_COUNT + 10_000}",
+    ]:
+        items_writer.execute(statements)
+        compare_answers(reader, items_writer)
+
+
 def test_rows_of_a_bulk_commit_are_indexed(reader, items_writer):
     compare_answers(reader, items_writer, QUERIES[:1])
     items_writer.execute(f"INSERT INTO items {build_rows(ROW_COUNT, 2 * ROW_COUNT)}")

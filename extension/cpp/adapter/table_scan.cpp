@@ -2,6 +2,7 @@
 
 #include "adapter/extension_state.hpp"
 #include "common/cancellation.hpp"
+#include "common/optional_values.hpp"
 #include "common/stock_scan.hpp"
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
@@ -21,10 +22,13 @@ namespace {
 // Wraps the global state of DuckDB's scan.
 struct WrappedScan : GlobalTableFunctionState {
 	WrappedScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
-	    : lookup(context, input), zones(context, input, IndexBuilds::InitializeScan),
-	      read_ahead(context, *zones.stock_state), prefetch(input, zones, is_drained),
+	    : query(context.GetExecutor()), lookup(context, input), zones(context, input, IndexBuilds::InitializeScan),
+	      prefetch(input, zones, is_drained),
 	      equality(EqualityPlan::TryCreate(context, input, *zones.stock_state, is_drained,
 		                                   *ExtensionState::Get(*context.db).build_credit)) {
+		if (!equality || !equality->HasAllRowGroups()) {
+			read_ahead.emplace(context, *zones.stock_state);
+		}
 	}
 
 	idx_t MaxThreads() const override {
@@ -32,9 +36,11 @@ struct WrappedScan : GlobalTableFunctionState {
 		return equality && !zones.ranges ? MinValue(thread_count, equality->GetThreadLimit()) : thread_count;
 	}
 
+	Executor &query;
 	const LookupPrefetch lookup;
 	ZoneScan zones;
-	ReadAhead read_ahead;
+	// Absent if DuckDB's scan will not run.
+	std::optional<ReadAhead> read_ahead;
 	ScanPrefetch prefetch;
 	// If set, it reads the first row groups.
 	unique_ptr<EqualityPlan> equality;
@@ -76,7 +82,7 @@ void RunStockScan(ClientContext &context, TableFunctionInput &input, DataChunk &
 	input.global_state = scan.zones.stock_state.get();
 	GetStockScan().function(context, input, output);
 	input.global_state = &scan;
-	scan.read_ahead.StartLoads();
+	GetPresentValue(scan.read_ahead).StartLoads();
 	if (input.async_result.GetResultType() == AsyncResultType::BLOCKED) {
 		scan.has_blocked = true;
 	}
@@ -116,7 +122,7 @@ void WrapScan(BoundTableFunction &function, bool is_drained) {
 	function.init_local = [](ExecutionContext &context, TableFunctionInitInput &input,
 	                         GlobalTableFunctionState *state) -> unique_ptr<LocalTableFunctionState> {
 		auto &scan = state->Cast<WrappedScan>();
-		auto local_scan = make_uniq<LocalScan>(context, scan.read_ahead.query);
+		auto local_scan = make_uniq<LocalScan>(context, scan.query);
 		if (scan.equality) {
 			local_scan->equality_reader = make_uniq<EqualityReader>(*scan.equality);
 		} else {

@@ -61,6 +61,10 @@ public:
 	bool HasRemainder() const {
 		return has_remainder;
 	}
+	// Whether the first tasks had all row groups.
+	bool HasAllRowGroups() const {
+		return thread_limit != NumericLimits<idx_t>::Maximum();
+	}
 	// Returns the number of tasks if the first ones had all row groups, and otherwise no limit.
 	idx_t GetThreadLimit() const {
 		return thread_limit;

@@ -22,9 +22,8 @@ public:
 	// To be called after each call of the scan, which can queue loads.
 	void StartLoads();
 
-	Executor &query;
-
 private:
+	Executor &query;
 	shared_ptr<LoadScheduler> scheduler;
 	shared_ptr<TaskExecutor> loads;
 	// Runs `loads` in DuckDB's pools if the process can start no thread.
