@@ -10,6 +10,7 @@ mod files;
 mod interrupts;
 mod lookups;
 mod options;
+mod pacer;
 mod partials;
 mod prefetch;
 mod read_ahead;

@@ -14,6 +14,9 @@ namespace pailfs {
 class ReplicaCatalog : public ReplayCatalog, public RevocableCatalog, public TunedCatalog {
 public:
 	using ReplayCatalog::ReplayCatalog;
+	~ReplicaCatalog() override {
+		zones.DestroyRowGroups();
+	}
 	// A prepared statement is bound again unless this is unchanged, so no plan outlives its replica or its version.
 	optional_idx GetCatalogVersion(ClientContext &) override {
 		revocation->ThrowIfRevoked();

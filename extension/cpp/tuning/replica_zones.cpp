@@ -9,6 +9,7 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/transaction/delete_info.hpp"
 #include "duckdb/transaction/update_info.hpp"
+#include "pailfs-extension/src/pacer/bridge.rs.h"
 #include "tuning/replayed_rows.hpp"
 #include "tuning/row_group_list.hpp"
 #include "tuning/table_names.hpp"
@@ -88,6 +89,20 @@ void ReplicaZones::WarmUpTables(const WarmUp &warm_up) const {
 	for (auto &[address, table] : tables) {
 		if (auto collection = table.collection.lock()) {
 			table.zones->warm_up(ZoneReader(*table.zones, *collection), warm_up);
+		}
+	}
+}
+
+// A row group has a segment for each block of its loaded columns, so a replica can take a tenth of a second. Queries
+// have allocated those segments, and the next allocation in each of their glibc arenas merges all that are freed.
+void ReplicaZones::DestroyRowGroups() {
+	for (auto &[address, table] : tables) {
+		if (auto collection = table.collection.lock()) {
+			auto tree = collection->GetRowGroups();
+			auto lock = tree->Lock();
+			for (auto &nodes = tree->ReferenceLoadedSegmentsMutable(lock); !nodes.empty(); nodes.pop_back()) {
+				finish_paced_step();
+			}
 		}
 	}
 }

@@ -21,6 +21,9 @@ public:
 	// Loads what recent queries have needed in any replica. After an error, the queries load it, and report it.
 	void WarmUpTables(const WarmUp &warm_up) const;
 
+	// Destroys the tables' row groups in paced steps. Only for the destructor of the replica's catalog.
+	void DestroyRowGroups();
+
 	// Shared by the replicas of a reader. Null in a writer's trial.
 	std::shared_ptr<rust::Box<ZoneCache>> cache;
 

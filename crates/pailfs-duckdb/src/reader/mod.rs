@@ -45,6 +45,7 @@ pub use change_wait::ChangeWait;
 pub use follower::{Follower, Hold, Pin, ReaderStatus};
 pub use freshness::Requirements;
 pub use lookup_usage::{LookupUsage, UsedTable};
+pub use pacer::finish_paced_step;
 use pailfs_client::{Error, Result};
 pub use replica_files::ReplicaFiles;
 pub use resident_blocks::ResidentBlocks;

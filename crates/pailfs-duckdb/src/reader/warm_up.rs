@@ -9,7 +9,7 @@ use pailfs_client::{Error, ErrorKind, run_with_wait_check};
 
 use super::clock::read_clock;
 use super::follower::{CHECK_INTERVAL, State};
-use super::pacer::Pacer;
+use super::pacer::{finish_paced_step, run_paced};
 use super::{Follower, ReplicaHost};
 
 /// A warm-up ends when the current version has this staleness. A later round continues it.
@@ -39,13 +39,25 @@ impl Follower {
             Ok(())
         };
         if self.state.lock().replicas.current.is_some() {
-            let pacer = Pacer::new();
             let should_stop = || {
-                pacer.finish_step(|| self.find_allowed_delay(MAX_PAUSE_STALENESS));
+                finish_paced_step();
                 self.should_stop_warm_up()
             };
-            run_with_wait_check(Box::new(check_wait), || host.warm_up_replica(id, &should_stop));
+            self.run_paced(MAX_PAUSE_STALENESS, || {
+                run_with_wait_check(Box::new(check_wait), || host.warm_up_replica(id, &should_stop))
+            });
         }
+    }
+
+    /// Runs `task`, which gives way to other threads until the current version has
+    /// `staleness_limit`.
+    pub(super) fn run_paced<T>(
+        self: &Arc<Self>,
+        staleness_limit: Duration,
+        task: impl FnOnce() -> T,
+    ) -> T {
+        let follower = self.clone();
+        run_paced(Box::new(move || follower.find_allowed_delay(staleness_limit)), task)
     }
 
     fn should_stop_warm_up(&self) -> bool {

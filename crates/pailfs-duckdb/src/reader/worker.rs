@@ -24,6 +24,9 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after its last use a busy replica of an old checkpoint is waited for, at most.
 const MAX_OUTDATED_TIMEOUT: Duration = Duration::from_millis(250);
+/// Closing a replica gives way to other threads until the current version has this staleness. That
+/// leaves time for the preload and the warm-up of the next one.
+const MAX_CLOSE_STALENESS: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Worker {
@@ -514,7 +517,9 @@ impl Worker {
         let idle_files: Vec<_> = free_standbys.map(|replica| replica.files.clone()).collect();
         drop(state);
         drop(released_holds);
-        unneeded.iter().for_each(|replica| self.host.close_replica(replica.id));
+        self.follower.run_paced(MAX_CLOSE_STALENESS, || {
+            unneeded.iter().for_each(|replica| self.host.close_replica(replica.id));
+        });
         idle_files.iter().for_each(|files| files.release_snapshot());
     }
 }
