@@ -15,7 +15,7 @@ After each replay, the replica, which no query uses then, takes the loaded buffe
 - Across checkpoints, the daemon's digests must be equal. One request covers 16,384 blocks. Requests for 64 adjacent blocks, as content
   keys use, would need one round trip for each block of a reader that does random lookups.
 - A buffer that a replica has imported and never used ends with its checkpoint. Otherwise a reader would grow to its `memory_limit`.
-- An import visits every handle. With more than 8,192 it runs only after every n-th replay, so its cost for each commit is bounded.
+- An import visits the blocks that its sources have read or imported ([opening-a-checkpoint.md](opening-a-checkpoint.md)). With more than 8,192 it runs only after every n-th replay, so its cost for each commit is bounded.
 - An encrypted database shares nothing.
 
 `BlockHandle` has a `const` pointer and a reference to its memory, and both are overwritten. That is undefined behaviour. It works because

@@ -54,6 +54,17 @@ def test_replicas_share_exactly_the_data_blocks(reader, items_writer):
     assert count_shared_buffers(reader) == len(list_blocks(items_writer))
 
 
+def test_blocks_that_are_loaded_after_earlier_imports_are_shared(attach, items_writer):
+    reader = attach("reader").execute("SET pailfs_disabled_reuse = 'partials'")
+    for _ in range(3):
+        items_writer.execute("INSERT INTO log VALUES (1)")
+        wait_for_writer(reader, items_writer)
+    assert count_shared_buffers(reader) == 0
+    for _ in range(3):
+        commit_and_compare(reader, items_writer, "INSERT INTO log VALUES (1)")
+    assert count_shared_buffers(reader) >= len(list_blocks(items_writer))
+
+
 def test_scan_after_a_checkpoint_reads_no_unchanged_block(reader, items_writer):
     items_writer.execute("INSERT INTO log VALUES (1); CHECKPOINT")
     wait_for_writer(reader, items_writer)

@@ -48,6 +48,13 @@ pub fn get_block_offset(block_id: u64, block_bytes: u64) -> u64 {
     u64::from(HEADER_BYTES) + block_id * block_bytes
 }
 
+/// Returns the ids of the blocks that lie completely within `bytes` of the file.
+pub fn list_block_ids(bytes: Range<u64>, block_bytes: u64) -> Range<u64> {
+    let [start, end] =
+        [bytes.start, bytes.end].map(|offset| offset.saturating_sub(HEADER_BYTES.into()));
+    start.div_ceil(block_bytes)..end / block_bytes
+}
+
 /// Whether a file that starts with `header` is a DuckDB database.
 pub fn is_database_header(header: &[u8]) -> bool {
     header.get(MAGIC_RANGE) == Some(b"DUCK")

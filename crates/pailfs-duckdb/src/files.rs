@@ -1,5 +1,6 @@
 //! The files of one attached database, as DuckDB's file system sees them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,11 @@ pub trait DatabaseFiles: Send + Sync {
     /// Returns a digest of each of the database file's blocks at `_offsets`, if it is a reader's.
     fn digest_blocks(&self, _block_bytes: u32, _offsets: &[u64]) -> Option<Vec<u128>> {
         None
+    }
+
+    /// Returns the byte ranges of a reader's database file that have been read since the last call.
+    fn take_read_ranges(&self) -> Vec<Range<u64>> {
+        Vec::new()
     }
 
     /// Returns the checkpoint of a reader's replica, unless its WAL is opaque.

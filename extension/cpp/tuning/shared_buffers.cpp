@@ -8,27 +8,18 @@
 namespace pailfs {
 namespace {
 
-// An import visits every handle of its sources. With more handles than this, it runs only after some of the replays.
-constexpr idx_t HANDLES_PER_REPLAY = 8192;
+// An import visits every loaded block of its sources. With more than this, it runs only after some of the replays.
+constexpr idx_t BLOCKS_PER_REPLAY = 8192;
 
 SingleFileBlockManager &GetBlockManager(AttachedDatabase &replica) {
 	return replica.GetStorageManager().GetBlockManager().Cast<SingleFileBlockManager>();
 }
 
-// Returns weak pointers, because the destructor of a handle takes the same lock.
-vector<weak_ptr<BlockHandle>> ListHandles(BlockManager &manager) {
-	vector<weak_ptr<BlockHandle>> handles;
+// Returns null if no segment or import refers to the block.
+shared_ptr<BlockHandle> FindHandle(BlockManager &manager, block_id_t id) {
 	lock_guard<mutex> guard(GetHandleLock(manager));
-	handles.reserve(GetBlockHandles(manager).size());
-	for (auto &entry : GetBlockHandles(manager)) {
-		handles.push_back(entry.second);
-	}
-	return handles;
-}
-
-idx_t CountHandles(BlockManager &manager) {
-	lock_guard<mutex> guard(GetHandleLock(manager));
-	return GetBlockHandles(manager).size();
+	auto entry = GetBlockHandles(manager).find(id);
+	return entry == GetBlockHandles(manager).end() ? nullptr : entry->second.lock();
 }
 
 } // namespace
@@ -61,13 +52,40 @@ idx_t SharedBuffers::ImportBuffers(const vector<reference<AttachedDatabase>> &so
 		return 0;
 	}
 	buffers.replaced_memory.clear();
-	idx_t imported_count = 0, handle_count = 0;
+	idx_t imported_count = 0, block_count = 0;
 	for (auto source : sources) {
 		imported_count += ImportFrom(source, target);
-		handle_count += CountHandles(GetBlockManager(source));
+		block_count += TunedCatalog::FindCatalog(source)->shared_buffers.loaded_ids.size();
 	}
-	buffers.skip_count = handle_count / HANDLES_PER_REPLAY;
+	buffers.skip_count = block_count / BLOCKS_PER_REPLAY;
 	return imported_count;
+}
+
+vector<shared_ptr<BlockHandle>> SharedBuffers::ListLoadedHandles(AttachedDatabase &replica) {
+	auto &catalog = *TunedCatalog::FindCatalog(replica);
+	vector<shared_ptr<BlockHandle>> handles;
+	if (!catalog.identities.checkpoint) {
+		return handles;
+	}
+	auto &buffers = catalog.shared_buffers;
+	// A block counts as loaded shortly after its read, so one that has just been read stays listed until the next call.
+	unordered_set<block_id_t> new_ids;
+	for (auto id : (*catalog.identities.checkpoint)->take_read_blocks(**GetDirectory(replica))) {
+		if (buffers.IsCheckpointedData(block_id_t(id))) {
+			new_ids.insert(block_id_t(id));
+			buffers.loaded_ids.insert(block_id_t(id));
+		}
+	}
+	auto &manager = GetBlockManager(replica);
+	for (auto id = buffers.loaded_ids.begin(); id != buffers.loaded_ids.end();) {
+		auto handle = FindHandle(manager, *id);
+		auto is_loaded = handle && !handle->GetMemory().IsUnloaded();
+		if (is_loaded) {
+			handles.push_back(std::move(handle));
+		}
+		id = is_loaded || new_ids.count(*id) ? std::next(id) : buffers.loaded_ids.erase(id);
+	}
+	return handles;
 }
 
 idx_t SharedBuffers::ImportFrom(AttachedDatabase &source, AttachedDatabase &target) {
@@ -77,17 +95,16 @@ idx_t SharedBuffers::ImportFrom(AttachedDatabase &source, AttachedDatabase &targ
 	auto is_same_checkpoint = source_manager.GetCheckpointIteration() == target_manager.GetCheckpointIteration();
 	vector<shared_ptr<BlockHandle>> candidates;
 	vector<uint64_t> ids;
-	for (auto &weak_handle : ListHandles(source_manager)) {
-		auto handle = weak_handle.lock();
-		if (!handle || handle->GetMemory().IsUnloaded()) {
-			continue;
-		}
+	for (auto &handle : ListLoadedHandles(source)) {
 		auto id = handle->BlockId();
 		// A buffer that `source` has imported and never used ends with its checkpoint.
 		auto is_used = idx_t(handle.use_count()) > 1 + source_buffers.imported_handles.count(id);
-		if ((is_used || is_same_checkpoint) && source_buffers.IsCheckpointedData(id) &&
-		    target_buffers.IsCheckpointedData(id) &&
-		    &target_manager.RegisterBlock(id)->GetMemory() != &handle->GetMemory()) {
+		if (!(is_used || is_same_checkpoint) || !target_buffers.IsCheckpointedData(id)) {
+			continue;
+		}
+		// `source` can have loaded a shared buffer again after its eviction.
+		target_buffers.loaded_ids.insert(id);
+		if (&target_manager.RegisterBlock(id)->GetMemory() != &handle->GetMemory()) {
 			candidates.push_back(std::move(handle));
 			ids.push_back(NumericCast<uint64_t>(id));
 		}

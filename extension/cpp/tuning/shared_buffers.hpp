@@ -8,6 +8,8 @@
 #include "common.hpp"
 #include "duckdb/storage/buffer/block_handle.hpp"
 
+#include <set>
+
 namespace pailfs {
 
 // The state of one replica. Only the reader's background thread uses it.
@@ -19,6 +21,8 @@ public:
 	static idx_t ImportBuffers(const vector<reference<AttachedDatabase>> &sources, AttachedDatabase &target);
 
 private:
+	// Returns the loaded blocks of checkpointed data.
+	static vector<shared_ptr<BlockHandle>> ListLoadedHandles(AttachedDatabase &replica);
 	static idx_t ImportFrom(AttachedDatabase &source, AttachedDatabase &target);
 	// Makes the handle of `manager` for the same block use the memory of `source`, unless that handle is pinned.
 	bool AdoptBuffer(BlockManager &manager, BlockHandle &source);
@@ -27,6 +31,9 @@ private:
 	}
 
 	std::vector<bool> is_data;
+	// The blocks that the replica has read or imported, until they are found unloaded. There can be a hundred times as
+	// many handles, since a lookup creates one for each block of its row group's column.
+	std::set<block_id_t> loaded_ids;
 	// A block manager keeps no handle that no segment refers to.
 	unordered_map<block_id_t, shared_ptr<BlockHandle>> imported_handles;
 	// Kept until the next import, because a thread that has just unpinned one can still refer to it.

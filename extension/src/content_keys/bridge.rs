@@ -33,6 +33,8 @@ pub(crate) mod ffi {
             block_ids: &[u64],
             files: &Directory,
         ) -> OptionalKey;
+        /// Returns the blocks that have been read from `files` since the last call.
+        fn take_read_blocks(&self, files: &Directory) -> Vec<u64>;
         /// Returns the indexes of those `block_ids` that have the same content in both checkpoints.
         /// Each must hold data of both.
         fn list_equal_blocks(

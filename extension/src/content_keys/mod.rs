@@ -5,6 +5,7 @@ mod bridge;
 use std::sync::Arc;
 
 use bridge::ffi::OptionalKey;
+use pailfs_duckdb::database_file::list_block_ids;
 use pailfs_duckdb::reuse::Key;
 use pailfs_duckdb::zones::{ColumnPointer, ContentKeys};
 
@@ -55,6 +56,11 @@ impl CheckpointKeys {
         let add_column =
             |keys: &ContentKeys| keys.add_column(pointer, segments, block_ids, &digest);
         self.keys.as_deref().and_then(add_column).into()
+    }
+
+    fn take_read_blocks(&self, files: &Directory) -> Vec<u64> {
+        let ranges = files.0.take_read_ranges().into_iter();
+        ranges.flat_map(|bytes| list_block_ids(bytes, self.block_bytes.into())).collect()
     }
 
     fn list_equal_blocks(

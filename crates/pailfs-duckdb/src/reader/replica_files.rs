@@ -1,5 +1,7 @@
 //! What DuckDB sees of one replica: the database file of a snapshot, and the WAL to replay next.
 
+use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +24,8 @@ pub struct ReplicaFiles {
     /// `None` for a replica that is opened once, and never queried.
     monitor: Option<Arc<ReplayMonitor>>,
     state: Mutex<State>,
+    /// See [`DatabaseFiles::take_read_ranges`].
+    read_ranges: Mutex<HashSet<Range<u64>>>,
 }
 
 #[derive(Clone)]
@@ -55,7 +59,8 @@ impl ReplicaFiles {
             Tail::find(get_wal_source(monitor.as_ref(), snapshot.clone()), database, &start)?;
         // A writer's trial must fail if DuckDB's own replay would.
         let state = State::stage_replay(snapshot, tail, monitor.is_some());
-        Ok(Self { database: database.to_owned(), monitor, state: Mutex::new(state) })
+        let (state, read_ranges) = (Mutex::new(state), Mutex::default());
+        Ok(Self { database: database.to_owned(), monitor, state, read_ranges })
     }
 
     /// Stages the commits up to `snapshot`. Returns false if it does not continue the replica.
@@ -192,6 +197,11 @@ impl DatabaseFiles for ReplicaFiles {
         snapshot.digest_blocks(&file?, block_bytes, offsets).ok()
     }
 
+    fn take_read_ranges(&self) -> Vec<Range<u64>> {
+        let ranges = std::mem::take(&mut *self.read_ranges.lock());
+        ranges.into_iter().collect()
+    }
+
     fn find_checkpoint(&self) -> Option<CheckpointId> {
         self.get_checkpoint()
     }
@@ -233,7 +243,9 @@ impl File for SnapshotFile {
         let mut read = || {
             let (snapshot, file) = self.locate_file()?;
             if self.suffix.is_empty() {
-                return snapshot.read_at(&file, offset, buffer);
+                snapshot.read_at(&file, offset, buffer)?;
+                self.files.read_ranges.lock().insert(offset..offset + buffer.len() as u64);
+                return Ok(());
             }
             get_wal_source(self.files.monitor.as_ref(), snapshot).read_at(&file, offset, buffer)
         };
