@@ -115,8 +115,11 @@ public:
 		}
 	}
 	void OnTaskStop(ClientContext &) override {
-		if (has_prediction &&
-		    (work_nanoseconds += read_thread_cpu_nanoseconds()) >= prediction.wakeup_delay_nanoseconds) {
+		if (!has_prediction) {
+			return;
+		}
+		work_nanoseconds += read_thread_cpu_nanoseconds();
+		if (work_nanoseconds >= prediction.wakeup_delay_nanoseconds) {
 			DeliverWakeups();
 		}
 	}

@@ -225,11 +225,12 @@ void EqualityReader::ReadColumn(const RowGroupPlan &row_group, idx_t position) {
 	auto &column = plan.columns[position];
 	auto &result = piece.data[position];
 	auto &storage = row_group.node.GetNode();
+	if (searched_rows && !column.IsRowIdColumn()) {
+		return ReadUncopiedColumn(storage, position);
+	}
 	if (column.IsRowIdColumn()) {
 		std::transform(piece_rows.begin(), piece_rows.end(), FlatVector::GetDataMutable<row_t>(result),
 		               [&](idx_t row) { return row_t(row_group.node.GetRowStart() + row); });
-	} else if (searched_rows) {
-		ReadUncopiedColumn(storage, position);
 	} else if (position == plan.filter.position) {
 		std::transform(piece_matches.begin(), piece_matches.end(), integers.begin(),
 		               [](auto &match) { return match.value; });
