@@ -16,6 +16,7 @@ mod pending_writes;
 mod pinned_binary;
 pub mod protocol;
 mod reaper;
+mod recent_reads;
 mod session;
 mod snapshot;
 mod thread_check;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use crate::protocol::{
     BlockGroup, FileInfo, Freshness, Request, ScannedFile, SnapshotInfo, SnapshotSource,
 };
+use crate::recent_reads::RecentReads;
 use crate::{Error, ErrorKind, Result, Session};
 
 /// The number of times that one call reopens its snapshot, if each daemon exits before it answers.
@@ -36,6 +37,7 @@ pub struct Snapshot {
     /// The snapshot's current handle, or the error of a reopen that has failed permanently.
     handle: Mutex<Result<Arc<SnapshotHandle>>>,
     reconnect: OnceLock<Reconnect>,
+    recent_reads: RecentReads,
 }
 
 /// A snapshot in one daemon.
@@ -74,7 +76,12 @@ impl Session {
         let info: Option<SnapshotInfo> = self.call_daemon(request)?;
         Ok(info.map(|mut info| {
             let handle = Mutex::new(Ok(SnapshotHandle::new(self.clone(), &mut info)));
-            Arc::new(Snapshot { info, handle, reconnect: OnceLock::new() })
+            Arc::new(Snapshot {
+                info,
+                handle,
+                reconnect: OnceLock::new(),
+                recent_reads: RecentReads::default(),
+            })
         }))
     }
 }
@@ -164,10 +171,13 @@ impl Snapshot {
 
     /// Fills `buffer` from `offset` of `file`.
     pub fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.read_cancellably(file, offset, buffer, &|| Ok(()))
+        self.call_daemon(|handle| {
+            handle.session.read_at(handle.number, file.id, offset, buffer, &|| Ok(()))
+        })
     }
 
-    /// Like [`Self::read_at`], but calls `check_wait` periodically while it waits, and fails with it.
+    /// Like [`Self::read_at`], for a header or a WAL, whose reads repeat. Calls `check_wait`
+    /// periodically while it waits, and fails with it.
     pub fn read_cancellably(
         &self,
         file: &FileInfo,
@@ -176,7 +186,9 @@ impl Snapshot {
         check_wait: &dyn Fn() -> Result<()>,
     ) -> Result<()> {
         self.call_daemon(|handle| {
-            handle.session.read_at(handle.number, file.id, offset, buffer, check_wait)
+            self.recent_reads.read_at(file.id, offset, buffer, |output| {
+                handle.session.read_at(handle.number, file.id, offset, output, check_wait)
+            })
         })
     }
 
@@ -241,7 +253,8 @@ impl Snapshot {
     pub fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
         self.call_daemon(|handle| {
             let request = Request::DigestPrefix { handle: handle.number, file_id: file.id, length };
-            handle.session.call_daemon(&request)
+            self.recent_reads
+                .digest_prefix(file.id, length, || handle.session.call_daemon(&request))
         })
     }
 }

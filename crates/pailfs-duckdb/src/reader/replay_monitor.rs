@@ -102,7 +102,7 @@ impl FileSource for MonitoredSnapshot {
     fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let Self { snapshot, monitor } = self;
         if file.name == monitor.database || file.size < MIN_CANCELLED_WAL_BYTES {
-            return snapshot.read_at(file, offset, buffer);
+            return FileSource::read_at(&**snapshot, file, offset, buffer);
         }
         monitor.check_cancellation(snapshot)?;
         snapshot.read_cancellably(file, offset, buffer, &|| monitor.check_cancellation(snapshot))

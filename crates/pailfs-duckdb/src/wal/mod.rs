@@ -67,7 +67,7 @@ impl FileSource for Snapshot {
     }
 
     fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        Snapshot::read_at(self, file, offset, buffer)
+        self.read_cancellably(file, offset, buffer, &|| Ok(()))
     }
 
     fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
