@@ -18,6 +18,30 @@ pub struct Table {
 
 impl_positional_envelope!(Table, b"pailfsTB");
 
+/// Decodes the entries of a page as far as a lookup needs them.
+struct PageCursor<'a, K, V> {
+    current: Option<Entry<K, V>>,
+    remaining_count: usize,
+    remaining_bytes: &'a [u8],
+}
+
+impl<'a, K: Key, V: Value> PageCursor<'a, K, V> {
+    fn new(page: &'a [u8]) -> postcard::Result<Self> {
+        let (remaining_count, remaining_bytes) = postcard::take_from_bytes(page)?;
+        Ok(Self { current: None, remaining_count, remaining_bytes })
+    }
+
+    /// Returns the entry for `key`, which is not less than the key of an earlier call.
+    fn seek_entry(&mut self, key: K) -> postcard::Result<Option<Entry<K, V>>> {
+        while self.remaining_count > 0 && self.current.is_none_or(|entry| entry.0 < key) {
+            let (entry, rest) = postcard::take_from_bytes(self.remaining_bytes)?;
+            (self.current, self.remaining_bytes) = (Some(entry), rest);
+            self.remaining_count -= 1;
+        }
+        Ok(self.current.filter(|entry| entry.0 == key))
+    }
+}
+
 impl Table {
     /// Builds a table from `entries`, which are sorted by key.
     pub fn build<K: Key, V: Value>(entries: &[Entry<K, V>]) -> Self {
@@ -30,34 +54,34 @@ impl Table {
         self.pages.iter().map(|page| (page.len() + size_of::<Bytes>()) as u64).sum()
     }
 
-    /// Returns the entry for each of `keys`, which are sorted. Decodes each page at most once. Errors
+    /// Returns the entry for each of `keys`, which are sorted. Decodes each entry at most once. Errors
     /// name the table as `table_key`.
     pub fn find_entries<K: Key, V: Value>(
         &self,
         table_key: &str,
         keys: impl IntoIterator<Item = K>,
     ) -> Result<Vec<Option<Entry<K, V>>>> {
-        // `end_key` is the first key after the decoded page, or `None` after the last page.
-        let (mut page, mut end_key) = (None::<Vec<Entry<K, V>>>, None);
+        // `end_key` is the first key after the current page, or `None` after the last page.
+        let (mut cursor, mut end_key) = (None::<PageCursor<K, V>>, None);
         let find_entry = |key: K| {
-            if page.is_none() || end_key.is_some_and(|end_key| key >= end_key) {
-                let encoded;
-                (encoded, end_key) = self.find_page(table_key, &key)?;
-                page = encoded.map(|encoded| decode_value(table_key, encoded)).transpose()?;
+            if cursor.is_none() || end_key.is_some_and(|end_key| key >= end_key) {
+                let page;
+                (page, end_key) = self.find_page(&key)?;
+                cursor = page.map(|page| PageCursor::new(page)).transpose()?;
             }
-            Ok(page.iter().flatten().find(|entry| entry.0 == key).copied())
+            cursor.as_mut().map_or(Ok(None), |cursor| cursor.seek_entry(key))
         };
-        keys.into_iter().map(find_entry).collect()
+        let entries: postcard::Result<_> = keys.into_iter().map(find_entry).collect();
+        entries.map_err(|error| Error::corrupt(table_key, error))
     }
 
     /// Returns the only page that can have `key`, and the first key of the next page.
-    fn find_page<K: Key>(&self, table_key: &str, key: &K) -> Result<(Option<&Bytes>, Option<K>)> {
+    fn find_page<K: Key>(&self, key: &K) -> postcard::Result<(Option<&Bytes>, Option<K>)> {
         let (mut low, mut high, mut end_key) = (0, self.pages.len(), None);
         while high - low > 1 {
             let middle = low.midpoint(high);
             // A page starts with its entry count and its first key.
-            let ((_, first_key), _) = postcard::take_from_bytes::<(usize, K)>(&self.pages[middle])
-                .map_err(|error| Error::corrupt(table_key, error))?;
+            let ((_, first_key), _) = postcard::take_from_bytes::<(usize, K)>(&self.pages[middle])?;
             if first_key <= *key {
                 low = middle
             } else {
