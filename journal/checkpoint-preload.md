@@ -14,7 +14,7 @@ and waits until the daemon has no running download of hints or of that set. The 
 - The wait ends when the served version's staleness is 2.5 s, or `max_staleness`. A fixed timeout would add to the time of a slow open, and the target is 3 s in all.
 - It ends at once if a request waits for the new version, as with `min_version`.
 - It covers the hints too, so scans of recent rows gain without any lookup.
-- The daemon counts all preloads, and not those of one checkpoint. During a first preload of many gigabytes, each checkpoint therefore waits for the whole limit.
+- The daemon counts the preloads of all checkpoints. It omits a large first download of the resident set, which made each checkpoint wait for the whole limit ([preload-pacing.md](preload-pacing.md#what-a-checkpoint-waits-for)).
 
 ## Measurements
 
