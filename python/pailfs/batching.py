@@ -61,14 +61,19 @@ _HIDDEN_EXPRESSIONS_QUERY = """
     UNION ALL SELECT NULL FROM duckdb_types(), (FROM expressions UNION ALL SELECT {rest})
         WHERE database_name = 'temp' AND NOT internal AND contains(lower(text), lower(type_name))
     UNION ALL SELECT NULL FROM duckdb_triggers()"""
-# A macro, which can be temporary and can hide a built-in function, has no stability. Syntax such as
-# `current_user`, `[]` or an operator calls one that has a built-in function's name, or a symbol.
-_UNSTABLE_FUNCTIONS_QUERY = """
+# The functions that syntax calls without their name and a parenthesis, as `current_user`, `[]`,
+# `IN`, `INTERVAL` and the operators do.
+_IMPLICIT_FUNCTION = (
+    r"[^\pL\pN_].*|(get_)?current_.*|(session_)?user|(.*_)?i?like_escape|regexp_(full_match|matches)"
+    r"|(array|json|struct|union|variant|vertex)_extract|map_extract_value|(array|list)_value|array_slice"
+    r"|list_(apply|filter)|struct_pack|map|row|contains|factorial|timezone|trunc|to_(.*s|millennia)"
+)
+# A macro, which can be temporary and can hide a built-in function, has no stability.
+_UNSTABLE_FUNCTIONS_QUERY = f"""
     SELECT 1 FROM duckdb_functions() WHERE function_type IN ('scalar', 'macro')
-    GROUP BY lower(function_name)
-    HAVING bool_or(lower(function_name) IN [{names}] AND stability IS DISTINCT FROM 'CONSISTENT')
-        OR bool_or(function_type = 'macro' AND NOT internal)
-            AND bool_or(internal OR NOT regexp_matches(function_name, '[\\pL\\pN]'))"""
+        AND stability IS DISTINCT FROM 'CONSISTENT'
+        AND (lower(function_name) IN [{{names}}] OR function_type = 'macro' AND NOT internal
+            AND regexp_full_match(lower(function_name), '{_IMPLICIT_FUNCTION}'))"""
 # The rest of an INSERT whose syntax calls no function.
 _PLAIN_VALUES_PATTERN = re.compile(
     r"\s*(?:\([^()]*\)\s*)?values\s*\((?:[\s,?]|\$\w++)*\)[\s;]*", re.IGNORECASE

@@ -9,6 +9,8 @@ from contextlib import suppress
 import duckdb
 import pytest
 
+from pailfs.batching import _IMPLICIT_FUNCTION
+
 ROWS = [(index, f"name {index}") for index in range(40)]
 TABLE = 'CREATE TABLE "my table" (id INT PRIMARY KEY, name TEXT, flag BOOL DEFAULT true)'
 INSERT = 'INSERT INTO "my table" (id, name) VALUES (?, ?)'
@@ -16,6 +18,31 @@ DUPLICATE_ROWS = [*ROWS[:5], ROWS[0], ROWS[5]]
 NUMBERED_TABLE = "CREATE SEQUENCE s; " + TABLE.replace(
     "BOOL DEFAULT true", "INT DEFAULT nextval('s')"
 )
+INTERVAL_UNITS = [
+    "MILLENNIUM",
+    "CENTURY",
+    "DECADE",
+    "YEAR",
+    "QUARTER",
+    "MONTH",
+    "WEEK",
+    "DAY",
+    "HOUR",
+    "MINUTE",
+    "SECOND",
+    "MILLISECOND",
+    "MICROSECOND",
+]
+IMPLICIT_CALLS = [
+    "user, current_user, session_user, current_role, current_catalog, current_schema",
+    "[1][1], [1][1:], 'a'[1], ARRAY[1], 1 IN [1], 'a' IN 'ab', [x FOR x IN [1] IF x > 0], (1, 2)",
+    "{'a': 1}.a, {'a': 1}['a'], MAP {1: 2}[1], (MAP {'a': 2}).a, (1::UNION(a INT)).a",
+    "('{}'::JSON).a, ('{}'::JSON)['a'], '{}' -> 'a', '{}' ->> 'a', ({'a': 1}::VARIANT).a",
+    "'a' LIKE 'a', 'a' LIKE 'a' ESCAPE '!', 'a' NOT ILIKE 'a' ESCAPE '!', 'a' GLOB 'a'",
+    "'a' SIMILAR TO 'a', 'a' ~ 'a', 'a' !~ 'a', 'a' ^@ 'a', 'a' || 'b', 2 ** 3 // 2, @1, 3!",
+    "TIMESTAMP '2020-01-01' AT TIME ZONE 'UTC', NULL IS NULL, 1 BETWEEN 0 AND 2",
+    *(f"INTERVAL 1 {unit}" for unit in INTERVAL_UNITS),
+]
 
 
 def run_case(connection, setup, query, parameters, probe):
@@ -211,6 +238,11 @@ def test_failed_batch_rolls_back_no_statement_of_another_thread(open_writer):
             "VALUES (?, ?)",
         ),
         ("(id INT, name TEXT); CREATE TEMP MACRO get_id() AS 1", "VALUES (? + 1, ?)"),
+        (
+            "(id INT, name TEXT); CREATE MACRO age(day) AS today() - day;"
+            "CREATE TEMP MACRO split(text) AS text; CREATE MACRO to_date(text) AS text::DATE",
+            "VALUES (? + 1, ?)",
+        ),
         ("(id INT, name TEXT); USE main; SET SESSION integer_division = true", "VALUES (?, ?)"),
     ],
 )
@@ -219,6 +251,19 @@ def test_names_constants_and_settings_do_not_split_a_batch(open_writer, setup, q
     version = writer.version
     assert writer.executemany(f"INSERT INTO t {query}", ROWS).rowcount == len(ROWS)
     assert 1 <= writer.version - version < len(ROWS) // 4
+
+
+def test_syntax_calls_only_the_macros_that_split_a_batch():
+    connection = duckdb.connect()
+    names = connection.execute(
+        "SELECT DISTINCT function_name FROM duckdb_functions() "
+        "WHERE function_type IN ('scalar', 'macro') AND NOT regexp_full_match(function_name, ?)",
+        [_IMPLICIT_FUNCTION],
+    ).fetchall()
+    # No call matches these parameters.
+    for (name,) in names:
+        connection.execute(f'CREATE MACRO "{name}"(a, b, c, d, e, f, g) AS 0')
+    connection.execute(f"SELECT {', '.join(IMPLICIT_CALLS)}")
 
 
 def test_qualified_table_and_keyword_parameters_do_not_split_a_batch(open_writer):
