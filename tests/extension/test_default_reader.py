@@ -6,7 +6,12 @@ import duckdb
 import pytest
 
 from e2e.support import wait_until
-from extension.attachments import create_attach_function, fetch_row, wait_for_writer  # noqa: F401
+from extension.attachments import (
+    create_attach_function,  # noqa: F401
+    fetch_row,
+    get_status,
+    wait_for_writer,
+)
 from extension.test_other_volumes import attach_other, other_url, writer  # noqa: F401
 
 # ruff: noqa: F811
@@ -41,6 +46,26 @@ def test_statement_polls_for_a_new_name(writer, reader, change, query, expected)
         result = error
     # On a stalled machine, the statement stops waiting for the reader.
     assert expected in str(result) or time.monotonic() - started_at >= LOOKUP_TIMEOUT_SECONDS
+
+
+def test_idle_default_reader_catches_up_after_a_failed_wait(store, writer, attach, attach_other):
+    """Until then it stays active, so that the next statement does not wait again."""
+    reader = attach("reader", max_staleness="0s", idle_timeout="100ms")
+    attach_other(reader, "other_reader")
+    with store.add_rule("pause", client="reader"):
+        writer.execute("CREATE MACRO db.abs(value) AS value + 7")
+        durations = []
+        for _ in range(4):
+            started_at = time.monotonic()
+            assert fetch_row(reader, QUERY) == (0,)
+            durations.append(time.monotonic() - started_at)
+            # This exceeds `idle_timeout`.
+            time.sleep(0.2)
+        assert min(durations) < LOOKUP_TIMEOUT_SECONDS
+    # The status is no request, and this cursor's default database is no volume.
+    cursor, [version] = reader.cursor(), fetch_row(writer, "SELECT pailfs_version('db')")
+    wait_until(lambda: get_status(cursor)["reader"]["version"] >= version)
+    assert fetch_row(reader, QUERY) == (7,)
 
 
 def test_statements_pass_a_blocked_default_reader_until_it_has_caught_up(store, writer, reader):

@@ -53,7 +53,7 @@ pub(super) struct State {
     /// An earlier version was opened without a lease, and serves requests only in an outage.
     pub min_leased_version: u64,
     pub waiter_count: usize,
-    /// When the last wait of [`Follower::pin_for_lookup`] failed, unless a later one has succeeded.
+    /// When the last wait of [`Follower::pin_for_lookup`] failed, until the reader has caught up.
     pub lookup_failed_at: Option<Duration>,
     /// Whether the background thread must poll before its next advance.
     pub is_poll_requested: bool,
@@ -79,6 +79,17 @@ impl State {
             Err(_) => {}
         }
         reply
+    }
+
+    /// Returns how long the reader stays active without a request. After a failed wait of
+    /// [`Follower::pin_for_lookup`], it stays so until it has caught up, so no later lookup must wait.
+    pub fn refresh_idle_timeout(&mut self, options: &AttachOptions) -> Duration {
+        let (freshness, version) = (&self.freshness, self.status.version);
+        self.lookup_failed_at.take_if(|time| freshness.get_staleness(version, *time).is_zero());
+        match self.lookup_failed_at {
+            Some(_) => options.idle_timeout.max(options.dormancy_timeout),
+            None => options.idle_timeout,
+        }
     }
 }
 
@@ -304,11 +315,9 @@ impl Follower {
     /// catch up, and while the store fails, it returns `None` at once.
     pub fn pin_for_lookup(self: &Arc<Self>) -> Option<Pin> {
         let (now, mut state) = (read_clock(), self.lock_state().ok()?);
-        let is_behind = |time| !state.freshness.get_staleness(state.status.version, time).is_zero();
-        let is_active = now.saturating_sub(state.last_request_at) <= self.options.idle_timeout;
-        if is_active
-            && (state.lookup_failed_at.is_some_and(is_behind)
-                || state.freshness.is_store_failing(now))
+        let idle_timeout = state.refresh_idle_timeout(&self.options);
+        let is_active = now.saturating_sub(state.last_request_at) <= idle_timeout;
+        if is_active && (state.lookup_failed_at.is_some() || state.freshness.is_store_failing(now))
         {
             state.last_request_at = now;
             return None;

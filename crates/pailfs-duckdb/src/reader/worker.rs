@@ -156,7 +156,7 @@ impl Worker {
         let follower = &self.follower;
         let is_idle = |state: &mut State| {
             let idle_duration = read_clock().saturating_sub(state.last_request_at);
-            idle_duration > follower.options.idle_timeout
+            idle_duration > state.refresh_idle_timeout(&follower.options)
                 && state.waiter_count == 0
                 && state.status.change_wait_count == 0
                 && !state.is_stopped
