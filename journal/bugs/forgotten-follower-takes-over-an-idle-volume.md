@@ -13,5 +13,6 @@
 **Cost:** the first follower needs that option in the last step of a failback, if it was also started before the promotion.
 
 **Limit:** a follower of an earlier release notes nothing. Neither does one that was never started between the failback and the drill, and that start equals the documented one in every respect.
+`test_follower_of_a_failback_that_first_restarts_in_a_drill_is_refused` is the expected failure.
 
 **Test:** `test_follower_of_a_completed_failback_does_not_take_over_an_idle_volume` in `tests/e2e/test_promotion.py`.

@@ -13,5 +13,6 @@ The replica's own numbers from before its first follower had the same effect.
 **Cost.** Replaced files with such a number need `at` with their time. That includes the source's versions from before `--discard-version`.
 
 **Limit.** A source that was itself promoted also has numbers in an earlier series, and the engine does not know those.
+`test_replica_of_a_promoted_source_reads_no_version_of_its_previous_source` is the expected failure.
 
 **Test.** `test_reader_follows_a_replica_to_a_source_with_higher_versions` and `test_replaced_rows_meet_no_version_of_the_source`.
