@@ -41,10 +41,11 @@ and a killed one leaves nothing but that unchanged record. So silence has to rem
 | Readers read the source | They have no credentials for it, and its commits do not show whether the follower runs |
 | The follower deletes its record | A late `If-None-Match` PUT could then bring back an earlier record, which breaks the bound on the clocks |
 | **After 8 s of silence, a reader renews its lease, and a throttled reply restarts the 12 s** | Chosen. S3, GCS and Azure throttle a prefix, a bucket or an account, so the reader gets the follower's replies. It needs nothing of the follower, which can have an earlier release |
-| **The follower deletes a marker after 2 s of deferred writes, and silence without it is no outage** | Chosen. It covers a limit on one client or one key, a full store, and readers without a lease. One admitted DELETE lasts for any duration, where records need a PUT in each 12 s |
+| **The follower deletes a marker after 2 s of deferred writes, and silence without it is no outage** | Chosen. It covers a limit on one client or one key, and readers without a lease. One admitted DELETE lasts for any duration, where records need a PUT in each 12 s |
 
 Throttling can end just before the reader's PUT, so an outage also needs an unchanged record 2 s after it. A healthy follower costs one more PUT a minute, and its readers nothing.
 A missing marker also voids the outage that the last record reports, which can have ended since, so the follower keeps its marker while its source has one.
+It also keeps it [in a full store, and while the replica is current](bugs/deleted-marker-blocks-a-replica.md).
 A follower that ends while its marker is deleted makes the replica's queries wait, and then fail, until it is restarted or the replica is promoted.
 
 **What no reader can notice.** Suppose that the store refuses every write of the follower from one instant on, DELETEs too, and no write of the reader, or the reader may not write. The bucket's content and every reply to the reader are then

@@ -14,7 +14,7 @@ writer's, and in the daemon. The next successful poll ends its effect. A backwar
 and a store on the same machine has the same steps. A step would also have ended timeouts early.
 
 **Cost.** Each check of freshness reads two more clocks, without a system call. A wall clock that is set forward by 100 ms or more can cause one extra poll. In an outage, the staleness is too high by
-all such steps of the process until a poll succeeds, so `max_staleness` fails earlier.
+the steps since the last confirmation until a poll succeeds, so `max_staleness` fails earlier.
 
 **Limit.** If the wall clock also omits the pause, as it does until a time service corrects it, no clock of the machine shows the pause. Only a request to the store for each query would, which is `max_staleness=0`.
 Leases still count only the monotonic clock, so a transaction that spans a long pause can fail on a deleted object.

@@ -13,7 +13,7 @@ from e2e.replication import insert_row
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
 from e2e.test_outage_end import read_version
-from testkit.aws_mocks import MockServer, build_s3_error
+from testkit.aws_mocks import MockServer, build_s3_error, forward_request
 
 # A waiting request causes this many in about 2 s.
 FAILED_REQUEST_COUNT = 20
@@ -109,6 +109,42 @@ def test_follower_that_can_store_no_record_is_no_outage_until_it_is_killed(
     with pytest.raises(pailfs.StaleSnapshotError, match="follower has stopped"):
         count_rows(reader, min_version=insert_row(writer))
     assert count_rows(reader) == 2
+
+
+def test_replica_is_readable_in_a_full_store(regions, writer, cleanup, monkeypatch):
+    west, is_full = regions.stores["west"], False
+
+    def handle_request(request):
+        if is_full and request.method == "PUT":
+            return build_s3_error(507, "XMinioStorageFull")
+        return forward_request(request, west.get_endpoint())
+
+    proxy = cleanup.enter_context(MockServer(handle_request))
+    environment = west.get_environment("follower") | {"AWS_ENDPOINT_URL": proxy.endpoint}
+    monkeypatch.setattr(west, "get_environment", lambda _: environment)
+    regions.start_follower().wait_for_version(writer.version)
+    reader = regions.open_reader(idle_timeout=600)
+    assert count_rows(reader) == 1
+    is_full = True
+    insert_row(writer)
+    time.sleep(FRESHNESS_BOUND_SECONDS)
+    assert count_rows(reader) == 1
+
+
+def test_throttled_follower_keeps_its_marker_while_the_replica_is_current(regions, writer):
+    """Without the marker, queries would block if the follower were cut off next."""
+    west, follower = regions.stores["west"], regions.start_follower()
+
+    def has_marker_after_throttling():
+        follower.wait_for_version(writer.version)
+        wait_until(lambda: west.list_objects("volume/unthrottled"))
+        with west.add_rule("error", status=503, client="follower", method="PUT"):
+            # The follower reports this after 5 s without a record.
+            follower.wait_for_state("unreachable")
+            return bool(west.list_objects("volume/unthrottled"))
+
+    # A stall of the machine can raise the lag in some attempts.
+    assert any(has_marker_after_throttling() for _ in range(5))
 
 
 def test_outage_of_the_source_ends_although_the_follower_cannot_report_that(regions, writer):

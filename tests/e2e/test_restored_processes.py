@@ -1,10 +1,13 @@
 """A pause that the monotonic clock omits, as in a restored machine, makes no data look fresh."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+import pailfs
+from e2e.support import count_rows, wait_for_requests, wait_until
 from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
 
 # ruff: noqa: F811
@@ -12,10 +15,11 @@ from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
 STEPPED_CLOCK_SOURCE = """#include <time.h>
     int clock_gettime(clockid_t id, struct timespec *time) {
         int original_errno = errno;
-        int has_step = id == CLOCK_REALTIME && access(getenv("FAULT_MARKER"), F_OK) == 0;
+        struct stat marker;
+        int has_step = id == CLOCK_REALTIME && stat(getenv("FAULT_MARKER"), &marker) == 0;
         errno = original_errno;
         int result = syscall(SYS_clock_gettime, id, time);
-        if (has_step) time->tv_sec += 2 * 60 * 60;
+        if (has_step) time->tv_sec += marker.st_size * 2 * 60 * 60;
         return result; }"""
 
 
@@ -23,7 +27,13 @@ STEPPED_CLOCK_SOURCE = """#include <time.h>
 def step_clock(writer, preload_fault, monkeypatch):
     """Steps the wall clock of the processes that start after `writer`."""
     monkeypatch.setitem(FAULT_LIBRARIES, "stepped_clock", STEPPED_CLOCK_SOURCE)
-    return preload_fault("stepped_clock").touch
+    marker_path = preload_fault("stepped_clock")
+
+    def add_step():
+        with marker_path.open("ab") as marker:
+            marker.write(b"+")
+
+    return add_step
 
 
 def test_max_staleness_includes_the_pause(store, step_clock, start_python, monkeypatch, tmp_path):
@@ -86,3 +96,40 @@ def test_replaced_writer_answers_no_query(
         step_clock()
         client.send_line()
         assert client.read_line() == "refused"
+
+
+def test_writer_mount_polls_at_once_for_its_stopped_clients(
+    store, step_clock, start_mount, start_python, url
+):
+    mount = start_mount("mount", url=f"{url}-mount", writer=True)
+    client = start_python(f"""
+        import duckdb
+        connection = duckdb.connect("{mount.latest}/x.duckdb")
+        print("open")
+        input()
+    """)
+    assert client.read_line() == "open"
+    filters = {"client": "mount", "operation": "GetObject", "key_contains": "manifest"}
+
+    def measure_poll_delay():
+        wait_for_requests(store, 1, **filters)
+        started_at = time.monotonic()
+        step_clock()
+        wait_for_requests(store, 1, **filters)
+        return time.monotonic() - started_at
+
+    # The periodic poll has an interval of 5 s. A stalled machine can delay some attempts.
+    assert any(measure_poll_delay() < 2.5 for _ in range(5))
+
+
+@pytest.mark.emulator_only
+def test_record_of_a_follower_includes_the_pause(regions, writer, step_clock):
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    with regions.stores["east"].add_rule("pause", client="follower") as rule:
+        rule.wait_until_triggered()
+        step_clock()
+        wait_until(lambda: follower.get_status()["lag_seconds"] > 3600)
+        wait_for_requests(regions.stores["west"], 2, operation="PutObject", key_contains="follower")
+        with pytest.raises(pailfs.StaleSnapshotError, match="max_staleness=3600"):
+            count_rows(regions.open_reader(), max_staleness=3600)

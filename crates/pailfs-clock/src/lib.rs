@@ -4,7 +4,7 @@
 //! also have been set, so the result may only revoke a confirmation. It must never end a wait on which
 //! safety depends. The module has no lock, so it stays valid after a fork.
 
-use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -12,6 +12,8 @@ use rustix::time::{ClockId, clock_gettime};
 /// Both clocks are slewed alike, so a smaller difference is the time between their readings.
 const MIN_STEP_MILLISECONDS: i64 = 100;
 const UNKNOWN_OFFSET: i64 = i64::MIN;
+/// A time that precedes all retained steps gets the sum of all steps of the process.
+const STEP_CAPACITY: usize = 256;
 
 static PAUSES: PauseDetector = PauseDetector::new();
 
@@ -32,27 +34,41 @@ fn count_milliseconds(time: Duration) -> i64 {
     time.as_millis().try_into().unwrap_or(i64::MAX)
 }
 
-/// All values are milliseconds.
-struct PauseDetector {
+/// The state after a step in either direction. All values are milliseconds.
+struct Step {
     /// The wall clock minus the monotonic one.
     offset: AtomicI64,
-    /// The sum of the forward steps.
+    /// The sum of the forward steps up to this one.
     total_duration: AtomicI64,
-    /// When the last forward step was detected. It can have occurred at any earlier time.
+    /// The step can have occurred at any earlier time.
     detected_at: AtomicI64,
+}
+
+struct PauseDetector {
+    /// A ring buffer. Step 0 is the initial state.
+    steps: [Step; STEP_CAPACITY],
+    last_index: AtomicUsize,
 }
 
 impl PauseDetector {
     const fn new() -> Self {
-        Self {
-            offset: AtomicI64::new(UNKNOWN_OFFSET),
-            total_duration: AtomicI64::new(0),
-            detected_at: AtomicI64::new(-1),
-        }
+        let steps = [const {
+            Step {
+                offset: AtomicI64::new(UNKNOWN_OFFSET),
+                total_duration: AtomicI64::new(0),
+                detected_at: AtomicI64::new(-1),
+            }
+        }; STEP_CAPACITY];
+        Self { steps, last_index: AtomicUsize::new(0) }
+    }
+
+    fn get_step(&self, index: usize) -> &Step {
+        &self.steps[index % STEP_CAPACITY]
     }
 
     fn detect_step(&self, read_time: impl Fn() -> Duration, read_wall: impl Fn() -> Duration) {
-        let known_offset = self.offset.load(SeqCst);
+        let last_index = self.last_index.load(SeqCst);
+        let known_offset = self.get_step(last_index).offset.load(SeqCst);
         let read_offset = || {
             let (wall_time, time) = (read_wall(), count_milliseconds(read_time()));
             (count_milliseconds(wall_time) - time, time)
@@ -70,20 +86,27 @@ impl PauseDetector {
         if !is_step(offset) {
             return;
         }
-        // The offset comes last, so no thread skips a step that is not recorded yet. Threads that detect
-        // one step at the same time count it more than once, which only revokes more.
-        if known_offset != UNKNOWN_OFFSET && offset > known_offset {
-            self.total_duration.fetch_add(offset - known_offset, SeqCst);
-            self.detected_at.fetch_max(time, SeqCst);
-        }
-        self.offset.store(offset, SeqCst);
+        // Threads that detect one step at the same time write the same element, so it counts once.
+        let duration = if last_index == 0 { 0 } else { (offset - known_offset).max(0) };
+        let total_duration = self.get_step(last_index).total_duration.load(SeqCst) + duration;
+        let step = self.get_step(last_index + 1);
+        step.total_duration.fetch_max(total_duration, SeqCst);
+        step.detected_at.fetch_max(time, SeqCst);
+        step.offset.store(offset, SeqCst);
+        self.last_index.fetch_max(last_index + 1, SeqCst);
     }
 
+    /// Returns the sum of the forward steps that were detected at `start` or later.
     fn get_omitted_time(&self, start: Duration) -> Duration {
-        match count_milliseconds(start) <= self.detected_at.load(SeqCst) {
-            true => Duration::from_millis(self.total_duration.load(SeqCst).unsigned_abs()),
-            false => Duration::ZERO,
-        }
+        let (start, last_index) = (count_milliseconds(start), self.last_index.load(SeqCst));
+        // The oldest element is skipped, because another thread can be overwriting it.
+        let earlier_duration = (last_index.saturating_sub(STEP_CAPACITY - 2)..=last_index)
+            .rev()
+            .map(|index| self.get_step(index))
+            .find(|step| step.detected_at.load(SeqCst) < start)
+            .map_or(0, |step| step.total_duration.load(SeqCst));
+        let total_duration = self.get_step(last_index).total_duration.load(SeqCst);
+        Duration::from_millis((total_duration - earlier_duration).try_into().unwrap_or(0))
     }
 }
 
@@ -106,6 +129,30 @@ mod tests {
     fn forward_step_counts_until_its_detection() {
         let readings = [(10, 1010), (20, 1080), (30, 1090)];
         assert_eq!([10, 20, 21].map(|start| measure_after(&readings, start)), [60, 60, 0]);
+    }
+
+    #[test]
+    fn step_before_the_start_does_not_count_again() {
+        let readings = [(10, 1010), (20, 4620), (30, 4631)];
+        assert_eq!([10, 25, 31].map(|start| measure_after(&readings, start)), [3601, 1, 0]);
+    }
+
+    #[test]
+    fn overwritten_steps_still_count() {
+        let readings: Vec<_> = (0..=1000).map(|time| (time, time * 2)).collect();
+        assert_eq!([0, 991].map(|start| measure_after(&readings, start)), [1000, 10]);
+    }
+
+    #[test]
+    fn step_that_two_threads_detect_counts_once() {
+        let (pauses, read_time) = (PauseDetector::new(), || Duration::from_secs(10));
+        pauses.detect_step(read_time, || Duration::from_secs(1000));
+        let read_wall = || Duration::from_secs(1060);
+        pauses.detect_step(read_time, || {
+            pauses.detect_step(read_time, read_wall);
+            read_wall()
+        });
+        assert_eq!(pauses.get_omitted_time(Duration::ZERO), Duration::from_secs(60));
     }
 
     #[test]

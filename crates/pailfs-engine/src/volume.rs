@@ -180,6 +180,11 @@ impl Volume {
         self.store.get_platform().get_time()
     }
 
+    /// Returns the time from `start` to `now`, with the pauses that [`Volume::get_time`] can have omitted.
+    pub fn measure_age(&self, start: Duration, now: Duration) -> Duration {
+        (now + self.store.get_platform().measure_omitted_time(start)).saturating_sub(start)
+    }
+
     /// Moves the time of a confirmation back by the pauses that [`Volume::get_time`] can have omitted since.
     pub fn correct_confirmation_time(&self, time: Duration) -> Duration {
         time.saturating_sub(self.store.get_platform().measure_omitted_time(time))

@@ -8,6 +8,7 @@
 //!   DuckDB's buffer pool, with no request that the mount could delay.
 
 use std::io;
+use std::time::Duration;
 
 use pailfs_vfs::WritableDirectory;
 use tokio::time::sleep;
@@ -17,6 +18,10 @@ use crate::error::FuseResult;
 use crate::inodes::Node;
 use crate::supervisor::HEARTBEAT_INTERVAL;
 use crate::{Mount, Role};
+
+/// The writer's periodic polls keep its confirmation above this, unless the wall clock steps.
+const MIN_VALIDITY: Duration = Duration::from_secs(2);
+const RENEWAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Mount {
     pub(crate) fn identify_file(&self, name: &str) -> MountedFile {
@@ -74,6 +79,17 @@ impl Mount {
             }
         });
         result
+    }
+
+    /// Renews a confirmation that is about to expire, which stopped clients cannot request.
+    pub(crate) async fn renew_confirmations(&self, directory: &WritableDirectory) -> ! {
+        loop {
+            let has_clients = !self.guarded_handles.list_databases().is_empty();
+            // The poll records its own errors.
+            let has_failed = has_clients
+                && directory.get_writer().renew_confirmation(MIN_VALIDITY).await.is_err();
+            sleep(if has_failed { RENEWAL_RETRY_INTERVAL } else { HEARTBEAT_INTERVAL }).await;
+        }
     }
 
     /// Stops and continues the clients as the writer's confirmation expires and is renewed.

@@ -161,6 +161,7 @@ impl PendingMount {
                 let failure = tokio::select! {
                     failure = directory.get_writer().wait_for_failure() => failure,
                     never = mount.hold_unconfirmed_clients(&directory) => never,
+                    never = mount.renew_confirmations(&directory) => never,
                 };
                 mount.guarded_handles.kill_clients(None, &failure.to_string());
                 *mount.supervisor.lock() = None;

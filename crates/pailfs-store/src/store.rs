@@ -185,11 +185,11 @@ impl Store {
         self.executor.health.find_outage(min_duration).map(|error| error.to_string())
     }
 
-    /// Whether the store has been refusing a write for `min_duration`, by throttling or for lack of space.
+    /// Whether the store has been throttling a write for `min_duration`. A full store does not count.
     pub fn is_deferring_writes(&self, min_duration: Duration) -> bool {
         let error = self.executor.health.find_outage(min_duration);
         error.is_some_and(|error| {
-            matches!(error, StoreError::Throttled(_)) || error.is_out_of_space()
+            matches!(error, StoreError::Throttled(_)) && !error.is_out_of_space()
         })
     }
 

@@ -96,8 +96,14 @@ impl Writer {
     /// Succeeds only if no newer writer had opened 15 s before this call. Sends a request only if
     /// the last confirmation is too old, and then waits through an outage up to the sync timeout.
     pub async fn wait_for_confirmation(&self) -> Result<()> {
+        self.renew_confirmation(Duration::ZERO).await
+    }
+
+    /// Like [`Self::wait_for_confirmation`], and also sends a request if the last confirmation
+    /// expires within `min_validity`.
+    pub async fn renew_confirmation(&self, min_validity: Duration) -> Result<()> {
         let (state, arrived_at) = (&self.state, self.state.volume.get_time());
-        let is_confirmed = || !state.get_validity_at(arrived_at).is_zero();
+        let is_confirmed = || state.get_validity_at(arrived_at) > min_validity;
         state.check_failure()?;
         if is_confirmed() {
             return Ok(());

@@ -6,6 +6,8 @@
 //!   that the follower's acknowledgement of a later record arrived after *t*. That one pair of times
 //!   bounds the follower's clock on the reader's, whatever delays a request.
 //! - A record confirms only its `sync_version` and later ones, of the writer that it names.
+//! - A later record's bound never converts an earlier record's times: the follower's clock can have
+//!   omitted a pause between them.
 //! - Until two further records have been stored, a new reader has no confirmation.
 //! - The follower has an outage if its record reports one, or is unchanged for the duration of one.
 //!   Its lag is no evidence. Before its first copy, the volume has no version of the source that
@@ -58,11 +60,18 @@ impl ClockBound {
     }
 }
 
+struct Observation {
+    record: FollowerRecord,
+    /// The last time when a poll that returned `record` was sent.
+    polled_at: Duration,
+    /// The record's `confirmed_at`, on the reader's clock.
+    confirmed_at: Option<Duration>,
+}
+
 #[derive(Default)]
 struct WatchState {
-    /// The last records of one follower, oldest first, each with the last time when a poll that
-    /// returned it was sent.
-    observations: VecDeque<(FollowerRecord, Duration)>,
+    /// The last records of one follower, oldest first.
+    observations: VecDeque<Observation>,
     clock_bound: Option<ClockBound>,
     /// The last answered poll: when it was sent, and its record, unless that is missing or damaged.
     last_reply: Option<(Duration, Option<FollowerRecord>)>,
@@ -110,19 +119,22 @@ impl WatchState {
         (self.last_reply, self.is_marker_deleted) =
             (Some((sent_at, record.clone())), is_marker_deleted);
         let Some(record) = record else { return };
-        if self.observations.back().is_some_and(|(last, _)| last.writer_id != record.writer_id) {
+        if self.observations.back().is_some_and(|last| last.record.writer_id != record.writer_id) {
             (self.observations, self.clock_bound) = Default::default();
         }
         let earlier =
-            self.observations.iter().filter(|(seen, _)| seen.sequence < record.stored_sequence);
-        let new_bound = (earlier.map(|(_, sent_at)| *sent_at).max())
+            self.observations.iter().filter(|seen| seen.record.sequence < record.stored_sequence);
+        let new_bound = (earlier.map(|seen| seen.polled_at).max())
             .map(|reader_time| ClockBound { reader_time, follower_time: record.stored_at });
         // A record from the future shows that one of the clocks has stopped or jumped.
         self.clock_bound = (self.clock_bound.into_iter().chain(new_bound))
             .filter(|bound| bound.convert_time(record.created_at) <= now.as_nanos() as i128)
             .max_by_key(|bound| bound.convert_time(record.created_at));
-        self.observations.retain(|(seen, _)| seen.sequence != record.sequence);
-        self.observations.push_back((record, sent_at));
+        let confirmed_at = (self.clock_bound.zip(record.confirmed_at))
+            .and_then(|(bound, time)| bound.convert_time(time).try_into().ok())
+            .map(Duration::from_nanos);
+        self.observations.retain(|seen| seen.record.sequence != record.sequence);
+        self.observations.push_back(Observation { record, polled_at: sent_at, confirmed_at });
         if self.observations.len() > MAX_OBSERVATION_COUNT {
             self.observations.pop_front();
         }
@@ -130,12 +142,11 @@ impl WatchState {
 
     /// `manifest` includes every sync of its source that completed before the returned time.
     fn find_confirmation(&self, manifest: &Manifest) -> Option<Duration> {
-        let records = self.observations.iter().map(|(record, _)| record).filter(|record| {
+        let observations = self.observations.iter().filter(|Observation { record, .. }| {
             record.writer_id == manifest.writer_id.0
                 && record.sync_version <= manifest.sync_version.0
         });
-        let confirmed_at = records.filter_map(|record| record.confirmed_at).max()?;
-        Some(Duration::from_nanos(self.clock_bound?.convert_time(confirmed_at).try_into().ok()?))
+        observations.filter_map(|observation| observation.confirmed_at).max()
     }
 }
 
@@ -294,5 +305,31 @@ impl FollowerWatch {
             }
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_that_the_follower_omits_makes_no_confirmation_newer() {
+        let mut state = WatchState::default();
+        // The follower's clock omits 20 s after the third record, and it confirms nothing afterwards.
+        for (sequence, reader_seconds) in (1..).zip([101, 102, 103, 124, 125, 126]) {
+            let created_at = sequence * 1_000_000_000;
+            let record = FollowerRecord {
+                sequence,
+                created_at,
+                stored_sequence: sequence - 1,
+                stored_at: created_at - 1_000_000_000,
+                confirmed_at: (sequence <= 3).then_some(created_at),
+                ..FollowerRecord::default()
+            };
+            let now = Duration::from_secs(reader_seconds);
+            state.record_reply(Some(record), false, now, now);
+        }
+        let times = state.observations.iter().filter_map(|observation| observation.confirmed_at);
+        assert_eq!(times.max().map(|time| time.as_secs()), Some(101));
     }
 }

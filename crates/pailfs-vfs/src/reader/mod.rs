@@ -399,9 +399,8 @@ impl SnapshotSet {
         let series_id = latest.map(|entry| entry.directory.series_id);
         let get_staleness = |entry: &Retained| {
             let is_confirmed = series_id == Some(entry.directory.series_id);
-            let confirmed_at = self.volume.correct_confirmation_time(entry.confirmed_at);
-            now.saturating_sub(if is_confirmed { confirmed_at } else { Duration::ZERO })
-                .as_secs_f64()
+            let confirmed_at = if is_confirmed { entry.confirmed_at } else { Duration::ZERO };
+            self.volume.measure_age(confirmed_at, now).as_secs_f64()
         };
         Freshness {
             version: retained.keys().next_back().copied().unwrap_or_default(),

@@ -171,7 +171,7 @@ impl Follower {
     /// Returns the state and the lag. Sends no request.
     pub fn get_status(&self) -> FollowerStatus {
         let target_error = self.target.get_store().get_last_error();
-        self.progress.lock().build_status(self.source.get_time(), target_error)
+        self.progress.lock().build_status(&self.source, target_error)
     }
 
     /// Follows the source through outages of any duration, and returns the first permanent error.
@@ -179,7 +179,7 @@ impl Follower {
         tokio::select! {
             biased;
             error = self.run_sessions() => error,
-            never = self.marker.delete_while_throttled(self.source.get_store(), self.target.get_store()) => match never {},
+            never = self.marker.delete_while_throttled(&self.source, self.target.get_store(), &self.progress) => match never {},
         }
     }
 

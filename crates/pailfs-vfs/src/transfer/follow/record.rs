@@ -59,7 +59,7 @@ impl RecordWriter {
                 let (record, condition) = &mut *self.state.lock();
                 record.sequence += 1;
                 let progress = progress.lock();
-                progress.fill_record(record, volume.get_time());
+                progress.fill_record(record, &volume);
                 (record.encode(), condition.clone(), progress.interruption.is_some())
             };
             match store.put_if(FOLLOWER_RECORD_KEY, body, condition).await? {

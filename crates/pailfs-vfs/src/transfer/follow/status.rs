@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pailfs_engine::format::{FollowerRecord, Manifest};
-use pailfs_engine::{Head, Reader, Version};
+use pailfs_engine::{Head, Reader, Version, Volume};
 use pailfs_store::MAX_EVIDENCE_GAP;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -104,8 +104,9 @@ impl FollowerProgress {
         self.confirmed_at = Some(head.confirmed_at);
     }
 
-    fn get_lag(&self, now: Duration) -> Option<Duration> {
-        self.confirmed_at.map(|confirmed_at| now.saturating_sub(confirmed_at))
+    /// `volume` provides the clock.
+    pub fn get_lag(&self, volume: &Volume) -> Option<Duration> {
+        Some(volume.measure_age(self.confirmed_at?, volume.get_time()))
     }
 
     /// Precedes each record.
@@ -114,7 +115,7 @@ impl FollowerProgress {
         let now = volume.get_time();
         let silence = now - std::mem::replace(&mut self.checked_at, now);
         let was_interrupted = self.interruption.is_some() || silence > FOLLOWER_SILENCE_TIMEOUT;
-        let is_behind = self.get_lag(now).is_none_or(|lag| lag > CAUGHT_UP_LAG);
+        let is_behind = self.get_lag(&volume).is_none_or(|lag| lag > CAUGHT_UP_LAG);
         let describe_failure = || {
             let cause = volume.get_store().get_last_error().unwrap_or_default();
             format!("the source is unreachable: {cause}")
@@ -128,17 +129,20 @@ impl FollowerProgress {
         };
     }
 
-    pub fn fill_record(&self, record: &mut FollowerRecord, now: Duration) {
-        record.created_at = now.as_nanos() as u64;
+    pub fn fill_record(&self, record: &mut FollowerRecord, volume: &Volume) {
+        record.created_at = volume.get_time().as_nanos() as u64;
         record.sync_version = self.confirmation.map_or(0, |(version, _)| version.0);
-        record.confirmed_at = self.confirmation.map(|(_, time)| time.as_nanos() as u64);
+        // A correction that reaches time 0 can be incomplete.
+        record.confirmed_at = (self.confirmation)
+            .map(|(_, time)| volume.correct_confirmation_time(time).as_nanos() as u64)
+            .filter(|&time| time > 0);
         record.source_version = self.source_version.unwrap_or_default().0;
         // Readers suspend the freshness bound for an interruption in the record.
         record.interruption = match &self.interruption {
             Some(Interruption::Outage(cause)) => Some(cause.clone()),
             // With this lag, the replica meets the bound until the stop has lasted as long as an outage.
             Some(Interruption::Stop)
-                if self.get_lag(now).is_some_and(|lag| lag <= MAX_EVIDENCE_GAP) =>
+                if self.get_lag(volume).is_some_and(|lag| lag <= MAX_EVIDENCE_GAP) =>
             {
                 Some("the follower has stopped".into())
             }
@@ -147,8 +151,8 @@ impl FollowerProgress {
     }
 
     /// `target_error` is the last error of the target's store.
-    pub fn build_status(&self, now: Duration, target_error: Option<String>) -> FollowerStatus {
-        let lag = self.get_lag(now);
+    pub fn build_status(&self, volume: &Volume, target_error: Option<String>) -> FollowerStatus {
+        let (now, lag) = (volume.get_time(), self.get_lag(volume));
         let is_target_silent = (self.stored_record)
             .is_some_and(|(stored_at, _)| now.saturating_sub(stored_at) > FOLLOWER_SILENCE_TIMEOUT);
         let (state, error) = match &self.interruption {

@@ -9,11 +9,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, FollowerRecord};
-use pailfs_engine::{Result, UNTHROTTLED_KEY};
+use pailfs_engine::{Result, UNTHROTTLED_KEY, Volume};
 use pailfs_store::{MIN_OUTAGE_DURATION, Store};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-/// The marker is deleted once a write has been deferred for this long.
+use super::status::FollowerProgress;
+
+/// The marker is deleted once a write has been deferred for this long, and the lag is as long.
 const MIN_THROTTLING_DURATION: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A late DELETE, or that of another follower, is undone after this many records.
@@ -25,13 +28,19 @@ pub(super) struct UnthrottledMarker {
 }
 
 impl UnthrottledMarker {
-    /// Deletes the marker whenever `target` defers this process's writes, also before its takeover. In an
-    /// outage of `source` it keeps the marker, so that the replica's readers continue.
-    pub async fn delete_while_throttled(&self, source: &Store, target: &Store) -> Infallible {
+    /// Deletes the marker whenever `target` defers this process's writes, also before its takeover. While the
+    /// replica is current, and in an outage of `source`, it keeps the marker, so that the readers continue.
+    pub async fn delete_while_throttled(
+        &self,
+        source: &Volume,
+        target: &Store,
+        progress: &Mutex<FollowerProgress>,
+    ) -> Infallible {
         loop {
             sleep(CHECK_INTERVAL).await;
             while target.is_deferring_writes(MIN_THROTTLING_DURATION)
-                && source.get_failure_duration() < MIN_OUTAGE_DURATION
+                && source.get_store().get_failure_duration() < MIN_OUTAGE_DURATION
+                && progress.lock().get_lag(source).is_none_or(|lag| lag > MIN_THROTTLING_DURATION)
             {
                 // This future can be dropped during the DELETE, and a PUT can overtake it.
                 self.may_be_deleted.store(true, Relaxed);
