@@ -21,7 +21,9 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::{Condition, ETag, ObjectInfo, RetryPolicy, SentWrites, Store, StoreError};
+use pailfs_store::{
+    Condition, ETag, ObjectInfo, PeriodicRequest, RetryPolicy, SentWrites, Store, StoreError,
+};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -163,6 +165,11 @@ impl Lease {
     /// Raises the lease to the oldest version in use, and records the outcome.
     pub async fn renew(&self) {
         let interval = self.volume.options.get_lease_renewal_interval();
+        if let Some(term) = self.get_valid_term() {
+            // After the wait, the term still has the whole lease duration for one interval.
+            let max_wait = term.get_remaining().saturating_sub(term.get_duration() + interval);
+            self.volume.store.defer_request(PeriodicRequest::Write, max_wait).await;
+        }
         let mut last_etag = self.last_etag.lock().await;
         // A PUT right after `acquire` would be redundant.
         let last_sent_at = self.current.lock().as_ref().map(|term| term.get_renewal_time());
@@ -182,6 +189,10 @@ impl Lease {
     async fn write_record(&self, store: &Store, last_etag: &mut Option<ETag>) -> Result<()> {
         let sent_at = self.volume.get_time();
         let renewed_term = self.get_valid_term();
+        // The bucket's limit leaves three quarters of the lease duration to the retries.
+        let store = &renewed_term.as_ref().map_or(store.clone(), |term| {
+            store.with_pacing_for(term.get_remaining().saturating_sub(term.get_duration() * 3 / 4))
+        });
         let id = renewed_term.as_ref().and_then(|term| term.id);
         let version = self.pins.get_oldest_version();
         let id = id.unwrap_or_else(|| match self.holder {

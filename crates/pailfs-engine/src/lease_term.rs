@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_store::PeriodicRequest;
 use parking_lot::Mutex;
 
-use crate::lease::Lease;
 use crate::options::compute_lease_validity;
 use crate::{Error, Result, Volume};
 
@@ -117,16 +115,5 @@ impl LeaseTerm {
     pub fn limit_end(&self, ends_at: Duration) {
         let mut state = self.state.lock();
         state.ends_at = state.ends_at.min(ends_at);
-    }
-}
-
-impl Lease {
-    /// Waits until the bucket's limit admits a periodic renewal, if there is a limit. The term then still
-    /// has the whole lease duration for one renewal interval.
-    pub async fn defer_renewal(&self) {
-        let Some(term) = self.get_full_term() else { return };
-        let reserve = term.get_duration() + term.volume.options.get_lease_renewal_interval();
-        let max_wait = term.get_remaining().saturating_sub(reserve);
-        term.volume.store.defer_request(PeriodicRequest::Write, max_wait).await;
     }
 }

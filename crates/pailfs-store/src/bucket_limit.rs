@@ -11,8 +11,8 @@
 //! - A waiter holds nothing that another needs. One task admits them all, so a volume whose requests
 //!   hang, or whose futures are not polled, delays no other.
 //! - A wait precedes its attempt, so it is part of no reply timeout, and no evidence of an outage.
-//! - An [unpaced](Store::without_pacing) request never waits, and a control request waits
-//!   for at most [`MAX_CONTROL_WAIT`].
+//! - An attempt of a control request waits for at most [`MAX_CONTROL_WAIT`], and not beyond
+//!   [its deadline](Store::with_pacing_for).
 
 mod queues;
 mod rate;
@@ -148,8 +148,8 @@ impl LimitShare {
     }
 
     /// Waits until an attempt may be sent, and returns whether it counts against the rate. `priority`
-    /// is `None` for an unpaced request.
-    pub async fn admit_attempt(&self, priority: Option<Priority>) -> bool {
+    /// is that of `shared` when the attempt began to wait.
+    pub async fn admit_attempt(&self, priority: Priority, shared: &SharedPriority) -> bool {
         let score = {
             let mut state = self.state.lock();
             if let Some(remaining_count) = state.admission_count.checked_sub(1) {
@@ -159,14 +159,20 @@ impl LimitShare {
             state.score
         };
         // A store throttles single requests at any rate, which must not delay a volume's queries.
-        match priority.filter(|_| score > THROTTLING_SCORE) {
-            None => false,
-            Some(Priority::Control) => {
-                timeout(MAX_CONTROL_WAIT, self.wait_in_queue(Class::Control)).await.unwrap_or(false)
+        if score <= THROTTLING_SCORE {
+            return false;
+        }
+        match priority {
+            Priority::Control => {
+                let class = if shared.is_periodic { Class::Poll } else { Class::Control };
+                let remaining =
+                    shared.pacing_deadline.map_or(Duration::MAX, |time| time - Instant::now());
+                let wait = timeout(remaining.min(MAX_CONTROL_WAIT), self.wait_in_queue(class));
+                !remaining.is_zero() && wait.await == Ok(true)
             }
-            Some(Priority::Foreground) => self.wait_in_queue(Class::Foreground).await,
-            Some(Priority::Scan) => self.wait_in_queue(Class::Scan).await,
-            Some(Priority::Background) => self.wait_in_queue(Class::Background).await,
+            Priority::Foreground => self.wait_in_queue(Class::Foreground).await,
+            Priority::Scan => self.wait_in_queue(Class::Scan).await,
+            Priority::Background => self.wait_in_queue(Class::Background).await,
         }
     }
 
@@ -194,10 +200,20 @@ impl LimitShare {
 }
 
 impl Store {
-    /// Returns a handle with control priority whose requests never wait for the bucket's limit: for
-    /// those whose delay can cost a writer its ownership, or a process its lease.
-    pub fn without_pacing(&self) -> Self {
-        self.with_priority(SharedPriority::create_unpaced())
+    /// Returns a handle with control priority whose requests wait for the bucket's limit only during the
+    /// next `duration`: for those whose delay can cost a writer its ownership, or a process its lease.
+    pub fn with_pacing_for(&self, duration: Duration) -> Self {
+        let mut priority = SharedPriority::from(Priority::Control);
+        priority.pacing_deadline = Some(Instant::now() + duration);
+        self.with_priority(priority)
+    }
+
+    /// Returns a handle with control priority for a periodic request, whose attempts yield to commits and
+    /// to the polls that a caller waits for, while the bucket has a limit.
+    pub fn with_periodic_priority(&self) -> Self {
+        let mut priority = SharedPriority::from(Priority::Control);
+        priority.is_periodic = true;
+        self.with_priority(priority)
     }
 
     /// Returns whether this volume's reads share a limit with those of the bucket's other volumes.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 
 /// The class of a request, which selects its queue and its backoff.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,25 +26,19 @@ pub enum Priority {
 pub struct SharedPriority {
     initial: Priority,
     promotion: Arc<SetOnce<()>>,
-    is_paced: bool,
+    /// From this time on, a control request does not wait for the bucket's limit.
+    pub(crate) pacing_deadline: Option<Instant>,
+    /// Whether a control request yields to the others under that limit, since no caller waits for it.
+    pub(crate) is_periodic: bool,
 }
 
 impl From<Priority> for SharedPriority {
     fn from(initial: Priority) -> Self {
-        Self { initial, promotion: Arc::default(), is_paced: true }
+        Self { initial, promotion: Arc::default(), pacing_deadline: None, is_periodic: false }
     }
 }
 
 impl SharedPriority {
-    /// Returns the control priority of requests that are exempt from the bucket's limit.
-    pub(crate) fn create_unpaced() -> Self {
-        Self { is_paced: false, ..Priority::Control.into() }
-    }
-
-    pub(crate) fn is_paced(&self) -> bool {
-        self.is_paced
-    }
-
     /// Returns the priority that applies now.
     pub fn get_current(&self) -> Priority {
         match self.initial {

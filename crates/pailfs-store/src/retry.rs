@@ -286,7 +286,7 @@ impl Executor {
                 _limiter: limiter.acquire().await,
                 adaptive: self.get_adaptive_limit(call).acquire(priority).await,
             }),
-            is_paced: share.admit_attempt(Some(priority)).await,
+            is_paced: share.admit_attempt(priority, call.priority).await,
         };
         for (priority, queue, limiter) in [
             (Priority::Scan, Queue::Scan, &self.scans),
@@ -299,8 +299,7 @@ impl Executor {
         }
         let limiter = if call.is_write { &self.writes } else { &self.reads };
         if call.priority.get_current() == Priority::Control {
-            let priority = call.priority.is_paced().then_some(Priority::Control);
-            let is_paced = share.admit_attempt(priority).await;
+            let is_paced = share.admit_attempt(Priority::Control, call.priority).await;
             return Admission { limiter, permits: None, is_paced };
         }
         let queue = Queue::select_foreground(call.is_write, call.expected_bytes);

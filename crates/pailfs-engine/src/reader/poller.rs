@@ -128,7 +128,7 @@ impl Poller {
             let staleness = self.volume.get_time().saturating_sub(self.head.borrow().confirmed_at);
             let has_missed_poll = staleness > interval * INTERVALS_PER_IDLE_POLL;
             if (is_due || has_missed_poll || !self.is_idle()) && self.defer_poll().await {
-                self.start_poll(interval * 3 / 2);
+                self.start_poll_on(&self.volume.store.with_periodic_priority(), interval * 3 / 2);
             }
         }
     }
@@ -155,7 +155,6 @@ impl Poller {
         loop {
             sleep(self.volume.options.get_lease_renewal_interval()).await;
             if heads.changed().await.is_ok() {
-                self.lease.defer_renewal().await;
                 self.lease.renew().await;
             }
         }
@@ -164,6 +163,10 @@ impl Poller {
     /// Starts a poll, unless one that is younger than `max_age` is running, or one is receiving a
     /// manifest, which another would download again.
     pub fn start_poll(self: &Arc<Self>, max_age: Duration) {
+        self.start_poll_on(&self.volume.store, max_age);
+    }
+
+    fn start_poll_on(self: &Arc<Self>, store: &Store, max_age: Duration) {
         let mut state = self.state.lock();
         let now = self.volume.get_time();
         let is_saturated =
@@ -178,11 +181,11 @@ impl Poller {
         }
         state.running_count += 1;
         state.last_started_at = now;
-        self.volume.spawn_task(&self.shutdown, self.clone().run_poll());
+        let store = store.with_retry_policy(RetryPolicy::persist_for(Duration::ZERO));
+        self.volume.spawn_task(&self.shutdown, self.clone().run_poll(store));
     }
 
-    async fn run_poll(self: Arc<Self>) {
-        let store = self.volume.store.with_retry_policy(RetryPolicy::persist_for(Duration::ZERO));
+    async fn run_poll(self: Arc<Self>, store: Store) {
         let sent_at = self.volume.get_time();
         let mut outcome = self.poll_with_probe(&store).await;
         let is_provisional = self.head.borrow().snapshot.get_provisional_term().is_some();

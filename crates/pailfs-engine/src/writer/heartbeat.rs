@@ -5,6 +5,7 @@
 //! Under a limit on the bucket's reads, any writer stores that record. Heartbeats never wait for a limit.
 
 use std::convert::Infallible;
+use std::mem::replace;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,7 +104,7 @@ impl RequestWatch<'_> {
 
     /// Polls until there is a request, and keeps the record current.
     async fn wait_for_request(&mut self, announcer: &mut DormancyAnnouncer<'_>) {
-        let volume = &self.state.volume;
+        let (volume, mut previous_interval) = (&self.state.volume, Duration::ZERO);
         loop {
             let has_request = tokio::select! {
                 biased;
@@ -123,13 +124,18 @@ impl RequestWatch<'_> {
             if is_due {
                 volume.enter_dormancy();
             }
-            self.sleep_until_poll(announced_interval).await;
+            // Writers that were attached or throttled together would otherwise always poll together.
+            let is_first =
+                replace(&mut previous_interval, announced_interval) != announced_interval;
+            let random_fraction = self.state.allocator.writer_id.0 as f64 / u64::MAX as f64;
+            let fraction = if is_first { random_fraction } else { 1.0 };
+            self.sleep_until_poll(announced_interval.mul_f64(fraction)).await;
         }
     }
 }
 
 pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
-    let store = state.get_store(Priority::Control).without_pacing();
+    let store = state.get_store(Priority::Control).with_pacing_for(Duration::ZERO);
     let (mut condition, mut paused_duration) = (Condition::IfAbsent, Duration::ZERO);
     let (volume, mut announcer) = (&state.volume, DormancyAnnouncer::new(&state));
     let mut watch =

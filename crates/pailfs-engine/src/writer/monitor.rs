@@ -54,7 +54,8 @@ async fn watch_notices(state: Arc<WriterState>) {
             idle_duration += NOTICE_INTERVAL;
         }
         state.volume.store.defer_request(PeriodicRequest::Poll, MAX_NOTICE_DEFERRAL).await;
-        let Ok(Some(object)) = state.volume.store.get(TAKEOVER_KEY).await else { continue };
+        let store = state.volume.store.with_periodic_priority();
+        let Ok(Some(object)) = store.get(TAKEOVER_KEY).await else { continue };
         let Ok(notice) = TakeoverNotice::decode(TAKEOVER_KEY, &object.body) else { continue };
         if notice.epoch <= state.allocator.epoch {
             let is_new = last_notice.as_ref().is_none_or(|(last, _)| *last != notice);
@@ -100,7 +101,6 @@ async fn renew_periodically(state: Arc<WriterState>) {
     let renew = async || {
         let dormant_interval = options.lease_duration / 2;
         state.volume.sleep_interval(options.get_lease_renewal_interval(), dormant_interval).await;
-        state.lease.defer_renewal().await;
         state.lease.renew().await;
     };
     while state.shutdown.run_until_cancelled(renew()).await.is_some() {}

@@ -1,5 +1,6 @@
 //! A store in memory, on Tokio's paused clock.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,13 +14,13 @@ use futures::future::BoxFuture;
 use pailfs_engine::{DiskCache, Options, Volume};
 use pailfs_store::{
     Backend, BucketLimits, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform,
-    Result, Store, StoreError, SystemPlatform,
+    Result, Store, StoreError,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_128;
 
-/// Uses Tokio's paused clock, since the given instant.
+/// Uses Tokio's paused clock, since the given instant. Each test's thread has the same random numbers.
 struct TokioPlatform(Instant);
 
 impl Platform for TokioPlatform {
@@ -28,7 +29,8 @@ impl Platform for TokioPlatform {
     }
 
     fn generate_random(&self) -> u64 {
-        SystemPlatform::default().generate_random()
+        thread_local!(static CALL_COUNT: Cell<u64> = const { Cell::new(0) });
+        xxh3_128(&CALL_COUNT.replace(CALL_COUNT.get() + 1).to_le_bytes()) as u64
     }
 
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {

@@ -5,7 +5,7 @@
 //!   more urgent backlog, so a daemon with background work yields to one with queries. Without
 //!   throttling, the rate rises ever faster, until no request waits.
 //! - **Testing**, it rises until the throttled fraction does. If that never happens, the throttling does
-//!   not depend on the rate, and there is no limit for a while.
+//!   not depend on the rate, and the limit ends.
 
 use std::time::Duration;
 
@@ -21,15 +21,15 @@ const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
 const SMOOTHING: f64 = 0.5;
 /// The rate converges at this score, to which a throttled sample adds one...
 const MAX_SCORE: f64 = 24.0;
-/// ...and from which a success subtracts this, so that it rises above 43% of throttling...
-const SCORE_DECREASE: f64 = 0.75;
+/// ...and from which a success subtracts so much that it rises above this throttled fraction...
+const TOLERATED_FRACTION: f64 = 0.43;
 /// ...if this many volumes are throttled in one round. Fewer are left to their own limits.
 const MIN_VOLUME_COUNT: u32 = 8;
 const MIN_RATE: f64 = 4.0;
 /// A round with a smaller throttled fraction is unthrottled.
 const MAX_UNTHROTTLED_FRACTION: f64 = 0.02;
-/// The increase of the rate after each of several consecutive unthrottled rounds.
-const GROWTH_FACTORS: [f64; 5] = [1.1, 1.2, 1.4, 2.0, 4.0];
+/// The increase of the rate in an unthrottled round, after those of [`Margins::slow_round_count`].
+const GROWTH_FACTORS: [f64; 5] = [1.2, 1.5, 2.0, 2.0, 4.0];
 /// The limit ends after this many consecutive unthrottled rounds in which no request has waited.
 const IDLE_ROUND_COUNT: u32 = 4;
 /// A test begins if the throttled fraction has stayed above this one...
@@ -42,8 +42,10 @@ const MAX_CONVERGING_DURATION: Duration = Duration::from_secs(30);
 const TEST_GROWTH_FACTOR: f64 = 1.5;
 /// ...until the fraction of successes has fallen to this part of that before the test.
 const TEST_SUCCESS_RATIO: f64 = 0.8;
-/// After a test that has found no limit, none begins for this long.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
+/// After a test that has found no limit, a new one needs a higher throttled fraction for this long.
+const TOLERANCE_DURATION: Duration = Duration::from_secs(15);
+/// The fraction of successes must then fall to this part of that in the test.
+const TOLERATED_SUCCESS_RATIO: f64 = 0.65;
 
 #[derive(Clone, Copy)]
 pub(super) struct Reply {
@@ -82,14 +84,26 @@ impl Round {
         (self.paced_reply_count - self.paced_success_count) / self.paced_reply_count.max(1.0)
     }
 
-    /// Returns how many requests are sent for each success.
-    fn get_margin(&self) -> f64 {
-        match self.backlog {
-            Some(Class::Control | Class::Foreground | Class::Scan) => 1.18,
-            Some(Class::Poll) | None => 1.12,
-            Some(Class::Background) => 1.06,
-        }
+    fn get_margins(&self) -> Margins {
+        let (factor, increase, slow_round_count) = match self.backlog {
+            Some(Class::Control) => (1.16, 4.0, 1),
+            Some(Class::Foreground | Class::Scan) => (1.15, 2.0, 1),
+            Some(Class::Poll) | None => (1.07, 1.0, 3),
+            Some(Class::Background) => (1.02, 0.5, 12),
+        };
+        Margins { factor, increase, slow_round_count }
     }
+}
+
+/// How far the rate exceeds the successes.
+struct Margins {
+    /// The requests for each success.
+    factor: f64,
+    /// The further requests a second, which lead daemons to equal shares.
+    increase: f64,
+    /// For this many consecutive unthrottled rounds, the rate grows only by `factor`. A store allows a
+    /// burst, so they do not show that its limit has ended.
+    slow_round_count: usize,
 }
 
 struct Limit {
@@ -119,18 +133,23 @@ impl Limit {
     }
 
     fn update_converging(&mut self, round: &Round) {
-        let (fraction, margin) = (round.get_throttled_fraction(), round.get_margin());
+        let (fraction, margins) = (round.get_throttled_fraction(), round.get_margins());
         let success_rate = round.paced_success_count / round.started_at.elapsed().as_secs_f64();
         self.success_rate += SMOOTHING * (success_rate - self.success_rate);
         self.throttled_fraction += SMOOTHING * (fraction - self.throttled_fraction);
-        // The constant term leads daemons to equal shares.
-        let next_rate = (self.success_rate * margin + 1.0).max(MIN_RATE);
+        let next_rate = (self.success_rate * margins.factor + margins.increase).max(MIN_RATE);
         let rate = &mut self.requests_per_second;
         if fraction > MAX_UNTHROTTLED_FRACTION {
-            *rate = if (1.0 - fraction) * margin > 1.0 { rate.max(next_rate) } else { next_rate };
+            *rate = if (1.0 - fraction) * margins.factor > 1.0 {
+                rate.max(next_rate)
+            } else {
+                next_rate
+            };
             (self.unthrottled_round_count, self.idle_round_count) = (0, 0);
         } else if round.backlog.is_some() {
-            *rate *= GROWTH_FACTORS[self.unthrottled_round_count.min(GROWTH_FACTORS.len() - 1)];
+            let index = self.unthrottled_round_count.checked_sub(margins.slow_round_count);
+            let get_factor = |index: usize| GROWTH_FACTORS[index.min(GROWTH_FACTORS.len() - 1)];
+            *rate *= index.map_or(margins.factor, get_factor);
             (self.unthrottled_round_count, self.idle_round_count) =
                 (self.unthrottled_round_count + 1, 0);
         } else {
@@ -146,9 +165,9 @@ impl Limit {
     fn update_testing(&mut self, round: &Round) {
         let expected_count = round.paced_reply_count * (1.0 - self.throttled_fraction);
         let deviation = (expected_count * self.throttled_fraction).sqrt();
-        if round.paced_success_count < expected_count * TEST_SUCCESS_RATIO - deviation {
-            let success_rate = round.paced_success_count / round.started_at.elapsed().as_secs_f64();
-            *self = Self::new(success_rate);
+        if round.paced_success_count < expected_count * TEST_SUCCESS_RATIO - 2.0 * deviation {
+            // The test's further successes were those of other daemons.
+            *self = Self::new(self.success_rate);
         } else if round.backlog.is_some() {
             (self.requests_per_second, self.idle_round_count) =
                 (self.requests_per_second * TEST_GROWTH_FACTOR, 0);
@@ -163,7 +182,8 @@ pub(super) struct Rate {
     limit: Option<Limit>,
     /// A cumulative sum of the evidence for a limit on the bucket.
     score: f64,
-    suspended_until: Option<Instant>,
+    /// Replaces [`TOLERATED_FRACTION`] until the given time.
+    tolerance: Option<(f64, Instant)>,
     round: Round,
     round_index: u64,
     /// The successes a second in the previous round, paced or not.
@@ -189,11 +209,13 @@ impl Rate {
         round.success_count += f64::from(!is_throttled);
         round.paced_success_count += f64::from(is_paced && !is_throttled);
         round.paced_reply_count += f64::from(is_paced);
-        if !is_sample || self.limit.is_some() || self.suspended_until > Some(Instant::now()) {
+        if !is_sample || self.limit.is_some() {
             return;
         }
         round.throttled_volume_count += u32::from(is_throttled);
-        let increase = if is_throttled { 1.0 } else { -SCORE_DECREASE };
+        let tolerance = self.tolerance.filter(|&(_, ends_at)| Instant::now() < ends_at);
+        let fraction = tolerance.map_or(TOLERATED_FRACTION, |(fraction, _)| fraction);
+        let increase = if is_throttled { 1.0 } else { -fraction / (1.0 - fraction) };
         self.score = (self.score + increase).clamp(0.0, MAX_SCORE);
         if self.score >= MAX_SCORE && round.throttled_volume_count >= MIN_VOLUME_COUNT {
             // The previous round stands in for the remainder of this one.
@@ -222,7 +244,8 @@ impl Rate {
         }
         if limit.idle_round_count >= IDLE_ROUND_COUNT {
             let is_heavy = is_testing && limit.throttled_fraction > MAX_CONVERGED_FRACTION;
-            self.suspended_until = is_heavy.then(|| Instant::now() + SUSPENSION_DURATION);
+            let fraction = 1.0 - (1.0 - limit.throttled_fraction) * TOLERATED_SUCCESS_RATIO;
+            self.tolerance = is_heavy.then(|| (fraction, Instant::now() + TOLERANCE_DURATION));
             self.limit = None;
         }
     }
