@@ -9,7 +9,7 @@ import duckdb
 import pytest
 
 from e2e.commands import run_expecting_error
-from e2e.support import count_rows, get_daemon_pid
+from e2e.support import count_rows, get_daemon_pid, wait_until
 from e2e.test_credentials import aws  # noqa: F401
 from extension.attachments import attach_volume, wait_for_writer
 from testkit.aws_home import configure_process, configure_web_identity
@@ -123,12 +123,17 @@ def test_principals_of_one_credential_process_use_their_own_keys(
     ],
 )
 def test_azure_token_is_sent_and_never_quoted(monkeypatch, fields):
-    with MockServer(lambda _: build_s3_error(404, "BlobNotFound")) as server:
+    def handle_request(_):
+        # The command ends at the first reply, which can be that of a listing.
+        wait_until(lambda: any("/db/manifest" in request.path for request in server.requests))
+        return build_s3_error(404, "BlobNotFound")
+
+    with MockServer(handle_request) as server:
         fields = fields.format(endpoint=f"{server.endpoint}/account", token="sv=1&sig=secret-4711")
         monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", fields)
         assert "does not exist" in run_expecting_error("status", "az://container/db")
         paths = [request.path for request in server.requests]
-        # The command ends at the first reply, which is that of a listing or of the manifest.
+        assert "/account/container/db/manifest?sv=1&sig=secret-4711" in paths
         pattern = r"/account/container(/db/[\w/-]+\?|\?restype=.*&)sv=1&sig=secret-4711"
         assert {bool(re.fullmatch(pattern, path)) for path in paths} == {True}
     for text in (fields, fields.replace("/account?", "/account#")):

@@ -37,22 +37,27 @@ def reader(writer, attach, attach_other):
     ids=["macro", "schema", "use"],
 )
 def test_statement_polls_for_a_new_name(writer, reader, change, query, expected):
-    wait_for_writer(reader, writer)
-    writer.execute(change)
-    started_at = time.monotonic()
-    try:
-        result = fetch_row(reader, query)
-    except duckdb.BinderException as error:
-        result = error
-    # On a stalled machine, the statement stops waiting for the reader.
-    assert expected in str(result) or time.monotonic() - started_at >= LOOKUP_TIMEOUT_SECONDS
+    def run_query_after_change():
+        writer.execute("DROP MACRO IF EXISTS db.main.abs; DROP SCHEMA IF EXISTS db.other")
+        wait_for_writer(reader.execute("USE db"), writer)
+        writer.execute(change)
+        started_at = time.monotonic()
+        try:
+            result = fetch_row(reader, query)
+        except duckdb.BinderException as error:
+            result = error
+        # On a stalled machine, the statement stops waiting for the reader.
+        return str(result) if time.monotonic() - started_at < LOOKUP_TIMEOUT_SECONDS else None
+
+    assert expected in wait_until(run_query_after_change)
 
 
 def test_idle_default_reader_catches_up_after_a_failed_wait(store, writer, attach, attach_other):
     """Until then it stays active, so that the next statement does not wait again."""
     reader = attach("reader", max_staleness="0s", idle_timeout="100ms")
     attach_other(reader, "other_reader")
-    with store.add_rule("pause", client="reader"):
+    with store.add_rule("pause", client="reader") as rule:
+        rule.wait_until_triggered()
         writer.execute("CREATE MACRO db.abs(value) AS value + 7")
         durations = []
         for _ in range(4):
@@ -69,7 +74,8 @@ def test_idle_default_reader_catches_up_after_a_failed_wait(store, writer, attac
 
 
 def test_statements_pass_a_blocked_default_reader_until_it_has_caught_up(store, writer, reader):
-    with store.add_rule("pause", client="reader"):
+    with store.add_rule("pause", client="reader") as rule:
+        rule.wait_until_triggered()
         writer.execute("CREATE MACRO db.abs(value) AS value + 7")
         # A wait of 2 s for each of these would exceed the test's timeout.
         assert {fetch_row(reader, QUERY) for _ in range(300)} == {(0,)}
