@@ -61,7 +61,7 @@ Single queries on 8 million rows, alternating, without the reuse of results and 
 | Lookup by a unique UUID | 0.84; 0.48 |
 
 The aggregate's first three executions build nothing. The next 16 took 1.0 to 1.3 times DuckDB's CPU time, and one 1.8, so the limit of 1.2 is missed
-while entries are built. Those of the UUID took 2.4 times, before the plan knew the size of such an index. A build needs the replica, so it runs in the query.
+while entries are built. Those of the UUID took 2.4 times, before the plan knew the size of such an index. A build needs the replica, so it runs in the query, except for [those of a new checkpoint](opening-a-checkpoint.md).
 
 ## Wrong guesses
 
