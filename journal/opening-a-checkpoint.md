@@ -82,7 +82,7 @@ On the narrow database at 330 requests a second, one run each:
 - The fixed sleep reached its deadline, and all four processes then resumed at once.
 - `SCHED_IDLE` can be preempted with a lock, starves on a saturated machine, and needs a privilege to be undone. It gained no more than the yield.
 - On the wide database, pauses of 40 ms gave a ratio of 1.5. Also sleeping after uncontended steps, for 200 ms after any contention, gave 3.0.
-- **Pauses within the replay of each commit** gave 1.0, 1.7, 1.1, 1.2 and 1.5, which is within the noise. They added 0.5 s of staleness on the saturated machine, and were not committed.
+- **Pauses within the replay of each commit** gave 1.0, 1.7, 1.1, 1.2 and 1.5, which is within the noise. They added 0.5 s of staleness on the saturated machine. The commit "Let the replay of row commits give way to requests" has them.
 
 ## Wrong guesses
 

@@ -8,7 +8,6 @@
 #include "duckdb/storage/table/delete_state.hpp"
 #include "duckdb/storage/table/standard_column_data.hpp"
 #include "duckdb/storage/wal_entry.hpp"
-#include "pailfs-extension/src/pacer/bridge.rs.h"
 #include "private_members.hpp"
 #include "replay/omitted_updates.hpp"
 #include "tuning/wal_entries.hpp"
@@ -219,7 +218,6 @@ idx_t ReplayRowCommits(AttachedDatabase &replica, const string &path) {
 		}
 	};
 	while (entries.VisitNextEntry(replay_entry)) {
-		finish_paced_step();
 	}
 	return replayed_bytes;
 }

@@ -24,9 +24,9 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after its last use a busy replica of an old checkpoint is waited for, at most.
 const MAX_OUTDATED_TIMEOUT: Duration = Duration::from_millis(250);
-/// A replay and a close give way to other threads until the current version has this staleness.
-/// That leaves time for the preload and the warm-up of a checkpoint.
-const MAX_PACED_STALENESS: Duration = Duration::from_secs(2);
+/// Closing a replica gives way to other threads until the current version has this staleness. That
+/// leaves time for the preload and the warm-up of the next one.
+const MAX_CLOSE_STALENESS: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Worker {
@@ -394,9 +394,7 @@ impl Worker {
             return Ok(false);
         }
         let has_commits = replica.files.count_staged_bytes() != Some(0);
-        let replay =
-            || self.follower.run_paced(MAX_PACED_STALENESS, || self.host.replay_wal(replica.id));
-        let replayed_bytes = if has_commits { replay()? } else { 0 };
+        let replayed_bytes = if has_commits { self.host.replay_wal(replica.id)? } else { 0 };
         replica.files.finish_replay(replayed_bytes)?;
         replica.version = snapshot.get_info().version;
         replica.wal_bytes += replayed_bytes;
@@ -519,7 +517,7 @@ impl Worker {
         let idle_files: Vec<_> = free_standbys.map(|replica| replica.files.clone()).collect();
         drop(state);
         drop(released_holds);
-        self.follower.run_paced(MAX_PACED_STALENESS, || {
+        self.follower.run_paced(MAX_CLOSE_STALENESS, || {
             unneeded.iter().for_each(|replica| self.host.close_replica(replica.id));
         });
         idle_files.iter().for_each(|files| files.release_snapshot());
