@@ -53,7 +53,7 @@ A `timerfd` delivers late wake-ups. A condition variable would wake its thread f
 I first used one delay of 2 ms. On a busy machine preemption exceeds that, and a delay of 10 ms saved another 6% (4.09 to 3.83; 2.77 to 2.62). But each long statement would wait that long. So the delay now
 follows the work of earlier statements with the same text, apart from literals: 8 ms if that was at most 5 ms, none from 20 ms, and otherwise 2 ms. An unknown text has none: a new reader's first executions took as much CPU time as those of `217cbbd`
 (209 and 210 ms for nine panels), so their longer wall time was most likely this delay. The price is latency on idle cores: a statement with 5 ms of work
-no longer finishes in about 3, and a long one of a usually short shape loses up to 8 ms.
+no longer finishes in about 3, and a long one of a usually short shape loses up to 8 ms. [Work and delay are now CPU time](request-cpu-time.md#wake-ups).
 
 ## `min` and `max`
 

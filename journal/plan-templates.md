@@ -58,6 +58,8 @@ part of the plan), and keeping a slot in the key if it is both hidden and visibl
 
 ## Not built
 
+[Later work](request-cpu-time.md) added the materialized CTE and the single parse, and changed the limit of 5 ms.
+
 - Plans with a materialized CTE, which includes `count(DISTINCT)` beside other aggregates, or with a correlated subquery's join. Statements that a client has prepared.
 - A pool of connections. Creating and closing one is 2.6% of the samples.
 - Parsing a text only once for all its literals: 2.5%.

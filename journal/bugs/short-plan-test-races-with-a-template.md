@@ -12,4 +12,5 @@ So a stall in the first executions leaves no planning to count. The stall itself
 
 **Fix:** the test turns templates off, so every execution is planned. Its queries and assertion are unchanged.
 
-**Left:** a template that is made during a stall presumably keeps the long plan. That costs only time.
+**The product:** a template that was made after slow executions did keep the long plan. It is [now replaced](../request-cpu-time.md#templates), which
+`test_template_that_was_planned_for_a_long_statement_is_replaced` shows.
