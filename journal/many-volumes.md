@@ -117,5 +117,5 @@ for each, mostly in one step. Its cause was not found.
 
 ## Not done
 
-- There is no limit on the requests of all volumes together, apart from the bytes of their transfers.
+- There was no limit on the requests of all volumes together, until [a later change](bucket-limit.md).
 - A volume with peers does not become dormant, since its share must stay current for the others.

@@ -54,6 +54,7 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
         ("history-maintenance", "gc", {"none", "full"}),
         ("schemas", "reinserts, large: request p99", {"Python", "SQL", "local"}),
         ("many-databases", "daemons", {"pailfs"}),
+        ("bucket-limit", "reads sent over the limit", {"pailfs, read limit"}),
         ("wal-size", "first commit", {"16 MiB", "60 MiB"}),
         ("database-shape", "request p99", {"small local", "large pailfs", "large pailfs, rough"}),
     ],
