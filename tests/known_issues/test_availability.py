@@ -2,11 +2,13 @@
 
 import time
 from concurrent.futures import wait
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 import pailfs
-from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid, wait_until
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
 from extension.attachments import kill_process
 from known_issues.symptoms import (
@@ -39,14 +41,25 @@ def test_cursor_outlasts_a_killed_daemon_while_leases_are_refused(store, writer,
     assert query.result() == 2
 
 
+def list_reader_thread_ids():
+    thread_ids = set()
+    for task in Path("/proc/self/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if (task / "comm").read_text() == "pailfs-reader\n":
+                thread_ids.add(task.name)
+    return thread_ids
+
+
 def test_dormant_reader_replaces_its_daemon_before_an_outage(store, url, writer, open_reader, pool):
+    other_thread_ids = list_reader_thread_ids()
     reader = open_reader(idle_timeout=0.1, attach_options=OPTIONS)
     assert count_rows(reader) == 1
     daemon_pid = get_daemon_pid(reader)
+    wait_until(lambda: count_rows(reader) and list_reader_thread_ids() - other_thread_ids)
     wait_until_dormant(url, "reader")
-    # No event shows that the reader's thread has ended, or that it has started no daemon.
-    time.sleep(3)
+    wait_until(lambda: list_reader_thread_ids() <= other_thread_ids)
     kill_process(daemon_pid)
+    # No event shows that the reader has started no daemon.
     time.sleep(3)
     store.add_rule("reset", client="reader")
     query = pool.submit(count_rows, reader)
