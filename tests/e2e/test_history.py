@@ -1,5 +1,6 @@
 """Restore points: storing, selecting, expiring, and what protects them."""
 
+import itertools
 import json
 import os
 import shlex
@@ -15,6 +16,7 @@ from e2e.commands import (
     generate_database_bytes,
     import_generated_file,
     invert_byte,
+    read_directory,
     run_expecting_error,
     run_successfully,
     select_newest_point,
@@ -183,6 +185,15 @@ def test_age_beyond_a_step_of_the_clock_is_refused(
     files, _ = write_version(start_mount, url)
     assert "clock has stepped" in run_expecting_error("verify", url, "--at=1h")
     wait_until(lambda: run_pailfs("verify", url, "--at=3s").returncode == 0)
+    output_directories = (tmp_path / f"aged-{index}" for index in itertools.count())
+
+    def has_aged_files():
+        output_directory = next(output_directories)
+        result = run_pailfs("export", url, output_directory, "--keep-wal", "--at=3s")
+        return result.returncode == 0 and read_directory(output_directory) == files
+
+    # The estimates of the store's clock by two processes can differ by 1 s.
+    wait_until(has_aged_files)
     assert export_files(url, tmp_path / "newest", "--at=1ms") == files
 
 
