@@ -336,6 +336,26 @@ def test_plan_for_few_rows_is_right_for_many(reader, writer, query, thread_count
     assert reader.execute(query, [ROW_COUNT]).fetchall() == expected
 
 
+def test_template_for_few_rows_is_right_for_many(reader, writer):
+    query = "FROM items WHERE value = 7 AND id < ? ORDER BY time DESC LIMIT 5"
+    reader.execute("SET threads = 4")
+    expected = {end: writer.execute(query, [end]).fetchall() for end in (3000, ROW_COUNT)}
+    is_last_plan_short = False
+
+    def check_query(end):
+        """Returns whether the plan came from a template, and was made for a short statement."""
+        nonlocal is_last_plan_short
+        template_hit_count, _ = get_counters(reader, "templates")
+        short_plan_count, _ = get_counters(reader, "plans")
+        assert reader.execute(query, [end]).fetchall() == expected[end]
+        if get_counters(reader, "templates")[0] > template_hit_count:
+            return is_last_plan_short
+        is_last_plan_short = get_counters(reader, "plans")[0] > short_plan_count
+        return False
+
+    wait_until(lambda: any(check_query(3000) for _ in range(20)) and check_query(ROW_COUNT))
+
+
 def test_statement_that_waits_without_cpu_time_stays_short(reader):
     reader.create_function("pause", lambda value: time.sleep(0.05) or value, ["BIGINT"], "BIGINT")
     reader.execute("SET threads = 2")
