@@ -65,6 +65,13 @@ def build_entries(reader, query):
         entry_counts.append(get_counters(reader)["entry_count"])
 
 
+def count_new_entries(reader, action, *arguments):
+    """Returns the number of entries that are built during `action(reader, *arguments)`."""
+    entry_count = get_counters(reader)["entry_count"]
+    action(reader, *arguments)
+    return get_counters(reader)["entry_count"] - entry_count
+
+
 def count_row_groups(reader, query):
     """Returns the numbers of row groups that `query` reads with an index and without one."""
     before = get_counters(reader)
@@ -223,12 +230,25 @@ def test_checkpoint_has_the_used_entries_before_its_first_query(reader, items_wr
 
 
 def test_checkpoint_builds_no_entry_that_was_unused_under_the_previous_one(reader, items_writer):
-    build_entries(reader, "SELECT sum(amount) FROM items WHERE tenant = 7")
-    changes = "UPDATE items SET amount = amount + 1 WHERE id % 1000 = 57; CHECKPOINT"
-    run_without_a_waiting_request(reader, items_writer, changes)
-    entry_count = get_counters(reader)["entry_count"]
-    run_without_a_waiting_request(reader, items_writer, changes)
-    assert get_counters(reader)["entry_count"] == entry_count
+    unused_query = "SELECT sum(amount) FROM items WHERE tenant = 7"
+    used_query = "SELECT max(ratio) FROM items WHERE tenant = 7"
+    changes = """UPDATE items SET amount = coalesce(amount, 0) + 1, ratio = ratio + 1
+        WHERE id % 1000 = 57; CHECKPOINT"""
+
+    def run_checkpoint():
+        build_entries(reader, used_query)
+        return count_new_entries(reader, run_without_a_waiting_request, items_writer, changes)
+
+    def run_complete_warm_up():
+        build_entries(reader, unused_query)
+        first_count, second_count = run_checkpoint(), run_checkpoint()
+        is_complete = first_count and not count_new_entries(reader, build_entries, used_query)
+        return is_complete and second_count
+
+    # A reader that has fallen 4 s behind skips the warm-up.
+    prepared_count = wait_until(run_complete_warm_up)
+    # Both columns need the same number of copies, and the warm-up has built only those of `ratio`.
+    assert count_new_entries(reader, build_entries, unused_query) == prepared_count
 
 
 @pytest.mark.parametrize(
@@ -243,9 +263,24 @@ def test_checkpoint_builds_no_entry_that_was_unused_under_the_previous_one(reade
 )
 def test_warm_up_after_a_change_of_the_table_gives_right_answers(reader, items_writer, changes):
     query = "FROM items WHERE name = 'the tenant number 7'"
-    compare_answers(reader, items_writer, [query, QUERIES[0]])
-    run_without_a_waiting_request(reader, items_writer, f"BEGIN; {changes}; COMMIT; CHECKPOINT")
-    compare_answers(reader, items_writer, [query])
+    # New entries for this table show that the warm-up has run.
+    control_query = "SELECT sum(total) FROM control WHERE tenant = 7"
+    items_writer.execute(f"""CREATE TABLE control AS
+        SELECT range % 100 AS tenant, range * 3 AS total FROM range({ROW_COUNT})""")
+    statements = f"""BEGIN; {changes}; UPDATE control SET total = total + 1 WHERE tenant = 7;
+        COMMIT; CHECKPOINT"""
+
+    def run_checkpoint():
+        items_writer.execute(
+            f"CREATE OR REPLACE TABLE items AS {build_rows(0, ROW_COUNT)}; CHECKPOINT"
+        )
+        compare_answers(reader, items_writer, [query, QUERIES[0], control_query])
+        count = count_new_entries(reader, run_without_a_waiting_request, items_writer, statements)
+        compare_answers(reader, items_writer, [query, control_query])
+        return count > 0
+
+    # A reader that has fallen 4 s behind skips the warm-up.
+    wait_until(run_checkpoint)
 
 
 def test_row_groups_that_are_not_in_memory_use_duckdbs_scan(reader, items_writer):
