@@ -1,8 +1,10 @@
 """A pause that the monotonic clock omits, as in a restored machine, makes no data look fresh."""
 
 import json
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +13,13 @@ from e2e.support import count_rows, wait_for_requests, wait_until
 from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
 
 # ruff: noqa: F811
+# The kernel functions in which a thread waits for a FUSE reply, depending on inlining.
+FUSE_WAIT_CHANNELS = {
+    "request_wait_answer",
+    "__fuse_request_send",
+    "fuse_simple_request",
+    "__fuse_simple_request",
+}
 # To a process, a pause of two hours that its monotonic clocks omit is a step of its wall clock.
 STEPPED_CLOCK_SOURCE = """#include <time.h>
     int clock_gettime(clockid_t id, struct timespec *time) {
@@ -62,12 +71,20 @@ def test_link_of_a_mount_waits_for_a_poll(store, writer, step_clock, start_mount
     mount = start_mount("reader")
     old_link = mount.latest.readlink()
     with ThreadPoolExecutor(1) as pool:
+        wait_channel = Path(
+            f"/proc/self/task/{pool.submit(threading.get_native_id).result()}/wchan"
+        )
         with store.add_rule("pause", client="reader") as rule:
             rule.wait_until_triggered()
             writer.execute("INSERT INTO items VALUES (1)")
             step_clock()
-            freshness = json.loads((mount.latest.parent / "freshness.json").read_text())
+            freshness_path = mount.latest.parent / "freshness.json"
+            freshness = json.loads(freshness_path.read_text())
             link = pool.submit(mount.latest.readlink)
+            wait_until(lambda: link.done() or wait_channel.read_text() in FUSE_WAIT_CHANNELS)
+            # The kernel delivers FUSE requests in order, so the daemon has the link's after this.
+            freshness_path.read_text()
+            # No event shows that the daemon has decided to wait. This only adds time to fail.
             wait([link], timeout=0.2)
         assert link.result() != old_link
     assert min(freshness["staleness_seconds"].values()) > 3600
