@@ -39,7 +39,10 @@ def add_file(store, writer_mount, owner):
     with store.add_rule("pause", client="owner", key_contains="manifest"):
         write_file(writer_mount.latest / "added", ADDED_CONTENT)
         first_log = min(set(list_large_logs(store)) - set(old_logs))
-        return store.add_rule("pause", client="owner", key_contains=first_log)
+        rule = store.add_rule("pause", client="owner", key_contains=first_log)
+        # This request needs no poll, so `owner` has a recent client when it sees the new file.
+        (owner.mountpoint / "freshness.json").read_text()
+        return rule
 
 
 def test_a_stalled_download_does_not_stop_a_cold_preload(store, start_peer):
