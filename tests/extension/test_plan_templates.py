@@ -120,13 +120,17 @@ def test_template_takes_new_values(pair, query):
             GROUP BY kind ORDER BY kind""",
         """WITH t AS MATERIALIZED (SELECT id, kind FROM orders WHERE tenant = $1)
             SELECT count(*), sum(t.id) FROM t JOIN t u ON t.kind = u.kind AND t.id = u.id + 7000""",
-        """WITH t AS MATERIALIZED (SELECT id, site FROM orders WHERE tenant = $1)
+        # These limits can select any rows, so all rows of a tenant must be equal.
+        """WITH t AS MATERIALIZED (SELECT id % 1000, tenant FROM orders WHERE tenant = $1)
             (FROM t LIMIT 3) UNION ALL (FROM t LIMIT 2 OFFSET 5)""",
+        """WITH t AS MATERIALIZED (SELECT id, site FROM orders WHERE tenant = $1)
+            (FROM t ORDER BY id LIMIT 3) UNION ALL (FROM t ORDER BY id LIMIT 2 OFFSET 5)
+            ORDER BY id""",
         """WITH t AS MATERIALIZED (FROM tenants WHERE tenant < $1),
             u AS MATERIALIZED (SELECT parent, min(name) AS name FROM t GROUP BY parent)
             SELECT count(*), min(u.name) FROM t JOIN u USING (parent), u v""",
     ],
-    ids=["distinct aggregate", "self join", "limits", "nested"],
+    ids=["distinct aggregate", "self join", "limits", "ordered limits", "nested"],
 )
 def test_template_with_a_materialized_cte_outlives_its_connections(pair, query):
     expected = {tenant: pair.writer.execute(query, [tenant]).fetchall() for tenant in (3, 40, 999)}
