@@ -1,197 +1,204 @@
-# Where the time goes at 20,000 requests a second
+# Where the time goes at full size
 
-The target is 20,000 requests a second on 30 machines of 4 cores, at a p99 of 70 ms, with a commit of 10,000 rows each second.
+The goal is 20,000 requests a second on 30 machines of 4 cores, at a p99 of 70 ms, with a commit of 10,000 rows each second. The next target is 12,000.
 
-**It is missed.** The fleet saturates at 17,700 a second. A p99 of 70 ms held at 3,000, and in two of seven intervals at 5,000. The machines are then
-two thirds idle: the tail comes from the seconds after each checkpoint, and from machines whose host takes their cores away. No promise was violated.
+**Both are missed.** The fleet holds 70 ms at 8,000 a second while no machine is overloaded, and at 12,000 its p99 is then 111 ms. One machine that its host slows down decides the p99, and that happened in half of the intervals.
+The fleet now answers all of 20,000 a second, at a p99 of 1.3 s. No promise was violated.
 
-## What one machine showed
+| | `157215db` | `70fceaca` | Target |
+|---|---|---|---|
+| p99 at 8,000 a second, in alternating intervals, ms | 65; 384; 96 | 38; 48; 2,972 | 70 |
+| p99 at 12,000 | 354; 3,053; 728 | 111; 111; 3,042 | 70: **missed** |
+| The median machine's p99 at 12,000 | 254; 203; 221 | 55; 44; 54 | |
+| p99 after a checkpoint over the p99 otherwise, undisturbed, at 8,000 | 6.2; 12.9; 4.8 | 1.6; 2.1; one machine overloaded | 1.5: **missed** |
+| The same at 12,000 | 12.5; 11.0; 17.6 | 4.7; 4.4; one machine overloaded | |
+| CPU time of a request at 12,000, in the readers and the daemon, ms | 5.1; 5.6; 5.5 | 4.7; 4.8; 5.0 | 3.9 with everything: **missed** |
+| Ten machines lost: the median machine's p99 during the repair, ms | 723 to 1,750, in the second run | 33 to 40 | |
+| The fleet's p99 during that repair | Over 3,000 | 47 to 86 | 300 |
+| The fleet's p99 over the whole loss | 3,055 | 3,038: one machine was overloaded until the repair began | 300: **missed** |
+| A checkpoint of 8,000 blocks: gap between commits; largest staleness, s | 22.9; 5.5, in the second run | 15.3; 6.6 | 2; 5: **missed** |
 
-[The runner](../tools/fleet/README.md#tenant-traffic) ran with up to six daemons as processes, on 20 cores with a load average of 150 to 230 from other work.
-Its latencies there mean nothing. Its CPU times do, to about 10%.
+## The questions for real machines
 
-- A run through all faults had no violation in 53,072 requests, and its 728 sampled answers were right.
-- A request takes 3.9 to 4.8 ms of a reader's CPU time, with 48 million orders. 120 cores then give at most 25,000 to 31,000 a second, with none left for the daemons and the network.
-- The profile is flat: DuckDB 42%, libc 18% (mostly `malloc`), the extension 16%, the kernel 12% and Python 9%. No function has 4%.
-- `threads` of 1, 2 and 4 gave 4.3, 4.4 and 3.9 ms, side by side. With 2, a preloaded jemalloc or mimalloc gave 3.7 and 3.8 ms. Only the host can choose those.
-- The requests after a checkpoint took no more CPU time than the others, so I expected checkpoints to be harmless. That was wrong: the work is in other threads.
+One machine has neither 120 cores, nor links, nor machines of different speeds. A smaller fleet would not do either: with caches of a seventh, two copies of the data need 19 machines, and 20 must remain after the loss of a third.
 
-## The question for real machines
+| Run | Question | Build |
+|---|---|---|
+| First | Do the throughput and the p99 hold when the peers, the store and 100 GB are across a network, and through faults? | `12b7a06` |
+| Second | Where does the time go after the first run's one fix, and after many bug fixes? | `157215db` |
+| Third | Does the fleet's p99 follow the gains on one machine? **The median machine's does. The fleet's does only while no machine is overloaded** | `70fceaca`, alternately with `157215db` |
 
-**Do the throughput and the p99 hold when the peers, the store and 100 GB are across a network, and through faults at that rate?** One machine has neither 120 cores,
-nor links, nor machines of different speeds. A smaller fleet would not answer it either: with caches of a seventh, two copies of the data need 19 machines, and
-20 must remain after the loss of a third. So the run has 30 readers, six shards, a writer, a standby and a recorder.
-
-## The run
-
-One run of 30 minutes, on virtual machines with AMD EPYC (Zen 3) cores, whose speeds differ by up to twice. Their network is a tunnel that uses their cores.
+Each run had 30 readers, six shards, a writer of 8 cores and a recorder, on virtual machines with AMD EPYC cores whose speeds differ by up to twice. Their network is a tunnel that uses their cores.
 The store has the realistic profile. The database has 99.1 GB, of which 48 million orders take 0.5, and each reader's cache has 14 GB. A reader machine has four Python
-processes with four connections each, and two machines also run queries of 20 minutes. The build is `12b7a06` with link-time optimization. For the last 10 minutes the
-daemons had the fix of section 1.
-
-Every answer to the 11.7 million requests was checked for its snapshot's order, age and author, with no violation and no error. Stock DuckDB gave the same rows for
-all 58,186 sampled answers: 0.5% of the requests, and every statement of the long queries.
+processes with four connections each, and two machines also run long queries. All builds have link-time optimization.
 
 The nine dashboard panels read only the last month, which every machine caches. Only the receipts, one request in 21, and the long queries need the peers.
+A request that has queued for 3 s is dropped, and counts with that time. "Undisturbed" keeps the requests around which the host stole under 3% of the machine's cores: about 40% in the second run, and 80 to 95% in the third.
+The hosts stole 11 to 15% of the readers' cores in the second run, and 1 to 6% in the third. **So only the third run's alternating intervals compare the builds.**
+
+The third run served requests for 32 minutes. `157215db` loaded its database. Its readers restarted for each alternating interval, with their disk caches, which also ended the long queries: the longest ran for 714 s.
+All 13.5 million requests were checked for their snapshot's order, age and author, with no violation and no error. Stock DuckDB gave the same rows for all 67,751 sampled answers.
+The second run's 4.4 million requests and 21,669 samples passed the same checks.
 
 ## The table
 
-Times in the third column are those of half of the machines, of 90%, and of the last. Shares are means of the kernel's CPU counters, over the machines and the whole phase.
-"Sending" is the tunnel, the VM's own processes and the emulator's router. A second load of 20 GB shared the shards for the first 2 minutes of the load.
+This is the third run. Times in the third column are those of half of the machines, of 90%, and of the last. Shares are means of the kernel's CPU counters, over the machines and the whole phase.
+"Sending" is the tunnel, the VM's own processes and the emulator's router.
 
 | Phase | The limit, and how it was counted | Measured | Where the machines' time went | Why the last were last |
 |---|---|---|---|---|
-| Load of 99 GB, on one machine of 8 cores | 164 s: its CPU time over its cores. The link's limit is unknown | 284 s | DuckDB 30%, the daemon 15%, sending 11%; 42% idle, with the disk 43% busy | One machine. Generating, uploading and checkpointing a batch overlap little (inferred from the idle share) |
-| Cold open | About 0.2 s: a few round trips to the store (estimated) | 2.6; 3.5; 3.8 s | Not resolved by samples 2 s apart | Not traced. All 120 processes start at once |
-| Preload of 6.5 GB each, at 2,000 requests a second | About 40 s: its CPU time over 4 cores | 74; 83; 86 s | The daemon 19%, readers 16%, sending 13%; 47% idle, with the disk 4% busy | A slower machine: the last was the third slowest in a Python loop. A daemon also waits for each batch of 64 MiB before it starts the next |
-| Until the p99 stays under 70 ms | The preload | 70; 95; 100 s | The same | More work: the last ran a long query |
-| A commit's way to the readers, at 5,000 | About 0.05 s: a conditional GET, a GET and the replay | Median commit: 0.24; 0.28; 0.52 s. Slowest: 1.3; 1.6; 2.8 s | Waiting for the next poll (inferred). Advancing takes 2.3% of the cores | The slowest commits follow a checkpoint, which readers open first |
-| Requests at 5,000 | See below | p50 4.6 ms; p99 55 ms. The machines' p99: 36; 83; 505 ms | Readers 26%, the daemon 5%, sending 1.5% (4 MB/s); 66% idle, with the disk 1% busy | More work: the two with long queries had 36% of the slowest 1%. 86% of it followed a checkpoint |
-| Requests at saturation | See below | 17,745 a second. The machines' CPU use: 96; 98; 99% | Readers 83%, the daemon 7%, sending 3% (9 MB/s), stolen 2%; 6% idle | Computing |
-| Until the p99 stays under 300 ms, after throttling | 0 | 0; 30; 60 s | As at 5,000, and 4% stolen | A slower machine: its host took cores away (section 4) |
-| The same after a checkpoint of 8,000 blocks, which takes 11 s | 0 | 20; 20; 30 s | Readers 31%, the daemon 9%; 53% idle | That machine again. The others were slow for 10 s after the checkpoint |
-| The same after the writer's freeze; its death | 0 | 0; 15; 55 s, and 0; 15; 35 s | As at 5,000 | That machine again |
-| The same after the loss of 10 machines | 0: the other 20 are half idle | 175; 190; 190 s, and still slow at the end | From 120 s: readers 45%, the daemon 20%, sending 14%, stolen 7%; 13% idle | Section 3 |
-
-The writer used 2% of its cores, and the shards 1 to 3%, also at saturation.
+| Load of 99 GB, on one machine, by `157215db` | 133 s: its CPU time over its cores | 238 s | DuckDB 31%, the daemon 12%, sending 12%; 43% idle, with the disk 10% busy | One machine. It waited for the daemon's reply to each block |
+| Cold open | About 0.2 s: a few round trips to the store (estimated) | 1.7; 2.4; 2.6 s | Not resolved by samples 2 s apart | Not traced. All 120 processes start at once |
+| Preload of 6.8 GB each, at 2,000 requests a second | About 35 s: its CPU time over 4 cores | 65; 79; 83 s | Over 111 s: the daemon 16%, readers 13%, sending 12% | Not traced |
+| Until the p99 stays under 70 ms | The preload | 50; 70; 100 s | The same | Not traced |
+| A commit's way to the readers, at 12,000 | About 0.05 s: a conditional GET, a GET and the replay | Median commit: 0.06; 0.08; 0.14 s. Slowest: 1.0; 1.3; 2.5 s | Advancing takes 2.4% of the cores | The slowest follow a checkpoint, whose warm-up gives way to requests |
+| Requests at 5,000 | See below | p50 3.6 ms; p99 37 ms. The machines' p99: 22; 29; 570 ms | Readers 21%, the daemon 2%, sending 1.5%; 74% idle | More work and stolen time: the two with long queries had 79% of the slowest 1% |
+| Requests at 8,000 | | p50 3.6 ms; p99 323 ms. 24; 49; 1,787 ms | Readers 30%, the daemon 2.4%, sending 1.7%; 63% idle | Those two had all of it. The undisturbed p99 was 27 ms |
+| Requests at 12,000 | | p50 3.7 ms; p99 506 ms. 32; 59; 1,799 ms | Readers 42%, the daemon 3%, sending 2%; 52% idle | Likewise. The undisturbed p99 was 34 ms |
+| Requests at 20,000, for 20 s | | All answered. p50 8.1 ms; p99 1,283 ms. 232; 1,253; 1,662 ms | Readers 70%, the daemon 4.5%, sending 2.7%; 22% idle | Computing: a tenth of the machines were over 93% busy |
+| Until the p99 stays under 300 ms, after throttling | 0 | 0; 50; 60 s | As at 5,000, and 6% stolen | A slower machine (below) |
+| The same after a checkpoint of 8,000 blocks | 0 | 0; 20; 35 s | Readers 25%, the daemon 3.6%; 63% idle. The writer: 23% computing, 71% idle | That machine again |
+| The same after the writer's freeze | 0 | 0; 0; 60 s | As at 5,000 | That machine again |
+| The same after the loss of 10 machines | 0: the other 20 are half idle | 0; 120; 280 s | Readers 33%, the daemon 4.4%, sending 3.2%, stolen 3%; 56% idle | That machine for 120 s. The last one ran a long query |
 
 **The limit of a request.** A request selects 12,000 rows on average: 6.2 days of 222,000 orders, of which a Zipf tenant has 0.87%. At about 8 ns for reading and aggregating a row, that is 0.1 ms
-(calculated). With DuckDB planning and running each statement, the floor is the cheapest panel, 1.0 to 1.4 ms on the faster development machine. **The fleet needs 6.4 ms,** so it is not within twice either limit.
+(calculated). With DuckDB planning and running each statement, the floor is the cheapest panel, 1.0 to 1.4 ms on the faster development machine. **The fleet needs 4.7 ms,** so it is not within twice either limit.
 
-| CPU time of an answer at saturation | ms |
+| CPU time of an answer at 20,000 a second | ms |
 |---|---|
-| The request's thread, up to its rows | 3.6 |
-| That thread afterwards: closing the cursor, and the load generator | 0.6 |
-| DuckDB's worker threads | 1.1 |
+| The request's thread, with closing the cursor and the load generator | 3.6 |
+| DuckDB's worker threads | 0.4 |
 | Advancing | 0.2 |
-| The daemon | 0.45 |
-| The tunnel, the kernel's threads and stolen time | 0.4 |
+| The daemon | 0.3 |
+| The tunnel, the kernel's threads and stolen time | 0.3 |
 
 **Single requests,** as means in ms. The last column includes waits for the daemon that were no cache miss.
 
 | Rate | Requests | Latency | Queued | Computing | Waiting for a core | For a peer or the store | For the snapshot | For threads, locks or the daemon |
 |---|---|---|---|---|---|---|---|---|
-| 3,000 | Typical (p45 to p55) | 4.8 | 0.2 | 4.4 | 0.1 | 0 | 0.1 | 0 |
-| | Slowest 1% | 106 | 5 | 9 | 18 | 16 | 1 | 57 |
-| 5,000 | Typical | 4.6 | 0.2 | 4.1 | 0.1 | 0 | 0.1 | 0 |
-| | Slowest 1% | 191 | 73 | 7 | 39 | 12 | 4 | 56 |
-| 10,000 | Typical | 5.7 | 0.5 | 4.5 | 0.5 | 0 | 0.2 | 0.1 |
-| | Slowest 1% | 686 | 617 | 5 | 28 | 3 | 4 | 29 |
-| 6,000, with the fix | Typical | 4.5 | 0.3 | 3.9 | 0.1 | 0 | 0.1 | 0 |
-| | Slowest 1% | 206 | 126 | 7 | 46 | 2 | 6 | 19 |
+| 5,000 | Typical (p45 to p55) | 3.6 | 0.2 | 3.3 | 0 | 0 | 0.1 | 0 |
+| | Slowest 1% | 174 | 107 | 7 | 40 | 3 | 3 | 14 |
+| 12,000 | Typical | 3.7 | 0.3 | 3.1 | 0.1 | 0 | 0.1 | 0 |
+| | Slowest 1% | 1,009 | 972 | 4 | 25 | 1 | 2 | 6 |
+| 20,000 | Typical | 8.3 | 1.5 | 3.8 | 2.3 | 0.2 | 0.3 | 0.2 |
+| | Slowest 1% | 1,441 | 1,419 | 3 | 15 | 0 | 1 | 3 |
 
-## Every rate
+## Every interval at 8,000 and 12,000
 
-Each row is one interval of 30 to 140 s, with one to five checkpoints. Weights follow the machines' CPU use, measured once. "Undisturbed" keeps only the requests
-around which the host stole under 3% of the machine's cores, 72 to 91% of them, from a sample of 12%. A request that has queued for 3 s is dropped.
+They are in the order of the run, with equal shares. Each lasted about 55 s, and so had two checkpoints. Times are in ms.
 
-| Build | Shares | Rate | p50; p99, ms | The median machine's p99 | Undisturbed p99 | The same 1.25 to 5 s after a checkpoint; otherwise |
-|---|---|---|---|---|---|---|
-| Before | Equal | 3,000 | 4.8; **35** | 31 | 31 | 129; 23 |
-| | | 5,000 | 4.6; **55** | 36 | 44 | 270; 23 |
-| | | 7,000 | 4.8; 136 | 98 | 112 | 287; 27 |
-| | | 10,000 | 5.7; 517 | 236 | 458 | 804; 108 |
-| | | 14,000: 0.9% dropped | 11; 3,020 | 1,399 | 3,010 | |
-| | | 20,000: 17,745 answered | 1,187; 3,066 | 2,860 | 3,057 | |
-| | | 6,000: 0.4% dropped | 5.3; 3,002 | 64 | 80 | 300; 27 |
-| | Weighted | 6,000 | 5.1; 109 | 76 | 79 | 224; 26 |
-| With the fix | Weighted | 6,000 | 4.5; 84 | 32 | 33 | 86; 23 |
-| | | 8,000 | 5.1; 524 | 70 | 124 | 565; 33 |
-| | | 10,000 | 5.6; 1,231 | 395 | 1,312 | 1,712; 1,129 |
-| | Weighted every 5 s | 8,000 | 5.1; 185 | 152 | 161 | 294; 30 |
-| | | 10,000 | 5.8; 431 | 300 | 422 | 642; 80 |
-| | Equal | 5,000 | 5.7; 121 | 52 | 50 | 186; 25 |
+| Build | Rate | p50; p99 | The median machine's p99 | Undisturbed p99: in the 5 s after a checkpoint; otherwise | Staleness p99; max, s |
+|---|---|---|---|---|---|
+| New, after the cold start | 8,000 | 3.6; 323 | 24 | 51; 23 | 0.6; 3.5 |
+| | 12,000 | 3.7; 506 | 32 | 92; 24 | 0.7; 2.4 |
+| Old | 8,000 | 3.7; 65 | 34 | 127; 20 | 0.2; 1.4 |
+| | 12,000 | 4.4; 354 | 254 | 527; 42 | 0.3; 1.3 |
+| New | 8,000 | 3.5; 38 | 22 | 35; 21 | 0.6; 2.4 |
+| | 12,000 | 3.9; 111 | 55 | 147; 31 | 0.8; 2.5 |
+| Old | 8,000 | 4.2; 384 | 54 | 273; 21 | 0.4; 1.7 |
+| | 12,000: 1.9% dropped | 5.5; 3,053 | 203 | 569; 52 | 0.5; 1.4 |
+| New | 8,000 | 3.6; 48 | 24 | 47; 22 | 0.2; 2.1 |
+| | 12,000 | 4.0; 111 | 44 | 154; 35 | 1.0; 2.4 |
+| Old | 8,000 | 4.2; 96 | 40 | 116; 24 | 0.2; 1.2 |
+| | 12,000 | 5.2; 728 | 221 | 810; 46 | 0.4; 1.3 |
+| New | 8,000: 0.3% dropped | 3.7; 2,972 | 22 | 3,009; 2,976 | 0.2; 1.7 |
+| | 12,000: 1.7% dropped | 4.3; 3,042 | 54 | 2,982; 3,014 | 1.0; 2.9 |
+| New, with weights | 12,000: 1.0% dropped | 4.4; 3,014 | 62 | 2,367; 1,239 | 1.1; 2.8 |
 
-Five more intervals at 5,000, of 14 to 31 s between the faults, had p99s of 52, 97, 103, 167 and 265 ms. A profiler ran on one machine for 30 s at 7,000 and at 6,000 with equal shares.
+**The gain costs freshness:** the largest staleness rose by about a second, because a checkpoint's warm-up now waits for idle cores.
 
 ## Faults
 
-They ran before the fix, with weights, and at 5,000 requests a second instead of 10,000, which already missed 300 ms without a fault. Each row includes the 15 s after the fault.
+They ran with the new build at 5,000 requests a second, with weights that were measured once. Each row includes the 15 s after the fault. One machine was overloaded before they began, and had all of the slowest 1% in each.
 
-| Fault | p99, ms (target 300) | Staleness p99; max, s | Longest gap between commits, s |
+| Fault | p99, ms (target 300) | Undisturbed p99 | The machines' p99: 50%; 90% | Staleness p99; max, s | Longest gap between commits, s |
+|---|---|---|---|---|---|
+| None, for 21 s | 3,072 | 32 | 25; 143 | 0.6; 2.9 | 1.1 |
+| 30% of the store's requests throttled for 40 s | 3,110 | 35 | 27; 163 | 1.0; 7.3 | 1.4 |
+| A checkpoint of 8,000 blocks | 3,102 | 38 | 29; 214 | 1.5; 6.6 | 15.3 |
+| The writer frozen for 40 s in such a checkpoint | 3,067 | 30 | 26; 110 | 0.5; 3.2 | 8.1 |
+| 10 of the 30 machines are lost, for 270 s | 3,038 | 44 | 34; 220 | 0.6; 2.6 | 1.2 |
+
+The lost machines' requests moved to the others within seconds, and those in between are not counted. The writer's death ran only in the first run, with a p99 of 192 ms and a gap of 8.2 s.
+
+| Seconds after the loss | The fleet's p99, ms | The median machine's | Its preload, MB/s |
 |---|---|---|---|
-| 30% of the store's requests throttled for 40 s | 110 | 1.4; 5.5 | 1.4 |
-| A checkpoint of 8,000 blocks | 468: **missed** | 5.5; 11.9 | 11.1 |
-| The writer frozen for 40 s in such a checkpoint | 131 | 1.4; 4.2 | 9.1 |
-| The writer's machine dies | 192 | 2.7; 4.9 | 8.2 |
-| 10 of the 30 machines are lost, for 196 s | 3,101: **missed**, with 2.7% dropped | 1.4; 3.3 | 1.1 |
+| 10 to 60 | 3,111 | 34 | 0 |
+| 60 to 120 | 3,070 | 34 | 0 |
+| 120 to 180 | 86 | 40 | 19 |
+| 180 to 240 | 54 | 34 | 17 |
+| 240 to 285 | 47 | 33 | 15 |
 
-Both queries of 20 minutes ran through all of them, and through a collection each minute on a volume without history. The bucket grew from 98.6 to 102.5 GB.
-Without faults, a batch was committed within 0.2 to 0.4 s, and the staleness p99 was under 1.9 s, apart from the 7 s after the overload. The lost machines' requests moved to the others after 2 s; those in between are not counted.
+The repair had copied 3.0 of about 3.4 GB on the median machine when the run ended. Unpaced, it took 45 s.
 
-## 1. A checkpoint stalled the daemon's reads (fixed)
+## Each change's own gain
 
-DuckDB checkpoints every 27 s here. From 1.6 s after each, reads of receipts on the *old* snapshot waited for the daemon for up to 1 s, mostly without a miss.
+These were measured on one machine. The fleet measured only their sum. Each entry has its profile and its failed attempts.
 
-Each reader process asks for the digests of the file's last 16,384 blocks when it opens a checkpoint. Each lookup decoded a page of 32 entries in every candidate table, and
-none yielded. The four processes of a machine ask at once, and its daemon has four threads. That was 29% of the daemon's CPU time. On one machine, it was lost in the noise.
-
-Adjacent lookups now share the last decoded page of each table, and a digest yields after 1,024 lookups. The two were measured together, in one interval each, at 6,000 with the same weights:
-
-| | Before | After |
+| Change | Gain by itself | Entry |
 |---|---|---|
-| p99 of a receipt's execution after a checkpoint, on undisturbed machines | 668 ms | 109 ms |
-| The median machine's p99 | 76 ms | 32 ms |
-| The fleet's p99 | 109 ms | 84 ms |
-| The median daemon's cores | 0.175 | 0.122 |
-| Staleness p99 | 1.1 s | 0.4 s |
+| The warm-up builds a checkpoint's equality indexes | p99 after a checkpoint over the p99 otherwise: 4.7 to 1.7 | [opening-a-checkpoint.md](opening-a-checkpoint.md) |
+| The warm-up gives way to requests | That ratio: 2.6 to 0.9, at a lower rate | |
+| An old replica closes in steps | 2.1 to 1.4, with the receipts | |
+| An import of buffers visits only the blocks that were read | 24 to 12 ms of CPU time a second | |
+| The index lookups of a batch take one pass | 16,384 digests, four at once: 125-270 to 6-11 ms. The daemon: 0.27 to 0.22 ms a request | [daemon-cpu.md](daemon-cpu.md) |
+| A page cursor, and no repeated read of a commit | The daemon: 0.22 to 0.20 ms a request | |
+| A warm share's preload is paced | p99 during the repair: 102-178 to 29-43 ms | [preload-pacing.md](preload-pacing.md) |
+| Block writes are pipelined | A commit of 8,000 blocks: 4.8-4.9 to 3.7-4.4 s | [large-checkpoints.md](large-checkpoints.md) |
+| An owner downloads 32 MiB of a checkpoint at once | p99 after a large one: 74-87 to 45-52 ms | |
+| One parse for all literals; more templates; wake-ups by CPU time; a key search of the tail; a prefetch | 0.97; 0.97; 0.98; 0.985; 0.965 of a request's CPU time | [request-cpu-time.md](request-cpu-time.md) |
+| A daemon's volumes share a bucket's request rate | Requests over the limit: 13-21 to 1.3-1.5 times. p99 of 1,000 databases: 4.2 to 0.24 s | [bucket-limit.md](bucket-limit.md) |
 
-The first row was 109 to 168 ms in all six intervals afterwards, and 362 to 726 ms in all eight before, from 3,000 to 20,000 a second. The p99 of the fleet gained much less, because of sections 2 and 4.
+## One slow machine is the fleet's p99
 
-Wrong guesses: the selection of a peer's share, which does the same lookups but was 9%; the wait for a checkpoint's owners; and `malloc_trim`, which nothing calls.
+A machine has 3% of the requests, so the fleet's p99 is about the p70 of its worst machine. The third run had three kinds:
 
-## 2. Opening a checkpoint saturates every machine at once
+- **A machine with a long query,** whose host also stole over 12%, saturated in the intervals after the cold start.
+- **One lost up to 40% of its cores to its host** for about six minutes, and its requests took 10 ms of CPU time instead of 3.3. It decided the p99 of every fault.
+- **Another's requests took 8 ms instead of 3.1, with almost no stolen time.** That began as its readers restarted with the new build, so I suspected the build. But the Python sampler, the emulator's router and a kernel thread
+  took two to three times their CPU time too, and the profile stayed flat. The host's memory or caches are the likely cause, which was not shown.
 
-A profile of one machine at 7,000 shows all four cores busy for 2 s. Beside the daemon's 1.5 s, the four advance threads took 0.9 s, and DuckDB's workers 1.2 s more than usual,
-presumably to rebuild the equality indexes of the rewritten columns: six changes of old rows in each commit rewrite about a third of the row groups. A trace also had requests
-blocked for 100 to 235 ms on two locks, one of which has the address of a glibc arena's. Those 2 s are 7% of the time, so they decide the p99. Outside them, the undisturbed p99 is about 30 ms up to 8,000 a second.
-
-Not tried: opening a checkpoint in one process of a machine at a time, rebuilding at a low priority, sharing the indexes between processes, and a larger `checkpoint_threshold`.
-
-## 3. The preload after a loss takes the cores
-
-| Seconds after the loss | p50; p99, ms | The median machine's p99 | Its CPU use | Received, MB/s |
-|---|---|---|---|---|
-| 0 to 30 | 5.4; 289 | 117 | 46% | 5 |
-| 30 to 120 | 5.2; 1,554 | 101 | 47% | 5 |
-| 120 to 150 | 601; 3,136 | 3,030 | 86% | 65 |
-| 150 to 194 | 280; 3,171 | 3,102 | 74% | 45 |
-
-The loss itself is cheap: 40 chunks a second come from the store. The second row's tail is one machine of section 4. After two minutes the others take over the lost shares, 3.3 GB each,
-as fast as they can. That takes a third of their cores, with the tunnel, and requests do not have priority over it. **The repair costs far more than the fault.**
-The preload should slow down while the machine's cores are contended. A fixed pause would also make a cold start several times longer, and neither could be measured in this run, so it is unchanged.
-
-## 4. One slow machine is the fleet's p99
-
-A machine has 3% of the requests, so the fleet's p99 is about the p70 of its worst machine. In windows of 10 s of one machine, at 3,000 to 8,000 a second:
-
-| Stolen by the host | Windows | Their median p99, ms | Share with a p99 over 1 s |
-|---|---|---|---|
-| Under 1% | 1,635 | 28 | 0.1% |
-| 1 to 6% | 517 | 44 to 51 | 0.2% |
-| 6 to 12% | 130 | 56 | 0.8% |
-| Over 12% | 128 | 251 | 12% |
-
-Two machines each lost 27 to 45% of their cores for a minute or more, and queued for 3 s. Static weights cannot follow that. New weights every 5 s cut the p99 at 8,000 from 524 to 185 ms, but doubled
-the median machine's, probably because they also follow the checkpoints' bursts. A balancer that picks the shortest queue for each request, or repeats a slow one, should do better. The runner has none, and pailfs is not that layer.
-
-## 5. A large checkpoint nearly uses up the 15 s
-
-After the checkpoint of 8,000 blocks, the writer committed its backlog of ten batches at once. The median machine was 5 s behind at worst, and the one with 45% of its cores stolen 11.9 s.
-The cause of the 5 s was not traced, and this did not run again with the fix.
+Static weights cannot follow that: the second machine slowed down just after they were measured. In the first run, new weights every 5 s cut the p99 at 8,000 from 524 to 185 ms, but doubled the median machine's.
+A balancer that picks the shortest queue for each request, or repeats a slow one, should do better. The runner has none, and pailfs is not that layer.
 
 ## What stands in the way
 
 | Of | Obstacle | Measurement |
 |---|---|---|
-| 20,000 at any latency | 6.4 ms of CPU time, mostly DuckDB's cost for each statement | 120 cores give 17,745 a second, and no function has 4% of the profile. At the 65% use that a p99 of 70 ms might allow, the target needs 3.9 ms |
-| 8,000 to 10,000 at 70 ms | Checkpoints (section 2) | At 8,000, the undisturbed p99 is 565 ms after one, and 33 ms otherwise |
-| 6,000 at 70 ms | Slow machines (section 4) | 84 ms, and 33 ms undisturbed |
-| 300 ms after a loss | The preload (section 3) | 289 ms before it, and 3,136 ms during it |
+| Any rate at 70 ms, in every interval | Slow machines, and a balancer that ignores them | At 5,000, a p99 of 3,072 ms, and of 32 ms undisturbed |
+| 12,000 at 70 ms | A checkpoint still costs each machine about 2.5 CPU seconds. They are spread over 3 s, not removed, and the work still follows the rewritten columns | Undisturbed, 92 to 154 ms after one, and 24 to 35 ms otherwise |
+| 20,000 at 70 ms | 4.7 ms of CPU time: the cursor, DuckDB's cost for each statement, and glibc's `malloc` | The median machine is then 76% busy. At the 65% that such a p99 might allow, the goal needs 3.9 ms |
+| A gap of 2 s in the large checkpoint | The writer's one connection downloads 2.1 GB, and then uploads 2.1 GB | 15.3 s, at 71% idle. 2 s would need over 1 GB/s in each direction |
+
+## The earlier runs
+
+**The first run** held 70 ms at 3,000 a second, and in two of seven intervals at 5,000. It saturated at 17,745, with 6.4 ms for each request. Its 11.7 million requests passed the same checks.
+
+- On one machine, the requests after a checkpoint took no more CPU time than the others, so I expected checkpoints to be harmless. That was wrong: the work is in other threads.
+  At 8,000 a second, the undisturbed p99 was 565 ms after one, and 33 ms otherwise. Requests also blocked for 100 to 235 ms on two locks, one of them a glibc arena's.
+- From 1.6 s after each checkpoint, reads on the *old* snapshot waited for the daemon for up to 1 s. Four processes asked for 16,384 digests at once, and each lookup decoded a page in every candidate table.
+  Sharing the decoded pages cut the median machine's p99 from 76 to 32 ms. The wrong guesses were the selection of a peer's share, the wait for a checkpoint's owners, and `malloc_trim`, which nothing calls.
+- The loss of ten machines was cheap, and its repair was not: 289 ms in the first 30 s, and 3,136 ms during the preload.
+- The large checkpoint stopped all commits for 11.1 s, and the largest staleness was 11.9 s.
+- On one machine, `threads` of 1, 2 and 4 gave 4.3, 4.4 and 3.9 ms for each request. With 2, a preloaded jemalloc or mimalloc gave 3.7 and 3.8 ms. Only the host can choose those.
+
+**The second run** served requests for 12 minutes, with equal shares.
+
+| Phase | Measured: 50%; 90%; last machine | Where the time went | Why the last were last |
+|---|---|---|---|
+| Load | 301 s | DuckDB 28%, the daemon 11%, sending 12%, stolen 9%; 41% idle | One machine |
+| Cold open | 1.9; 2.9; 4.5 s | Not resolved | Not traced |
+| Preload | 95; 124; 207 s | Readers 15%, the daemon 14%, sending 11%, stolen 13%; 48% idle | A machine that was overloaded throughout |
+| Requests at 5,000, the best of three intervals | p99 149 ms. The machines' p99: 60; 224; 715 ms | Readers 28%, the daemon 2.5%, stolen 12%; 57% idle | 78% of the slowest 1% followed a checkpoint, and three machines had 67% |
+| At 8,000 | 2,911 ms. 167; 2,313; 3,185 ms | Readers 39%, the daemon 3%, stolen 15%; 43% idle | Two overloaded machines had 99% |
+| At 12,000 | 3,049 ms. 448; 3,064; 3,171 ms | Readers 53%, the daemon 4%, stolen 11%; 31% idle | Three had 94% |
+| Saturation | 18,297 a second | Readers 74%, the daemon 5%, stolen 6%; 14% idle | Computing |
+| A checkpoint of 8,000 blocks | No commit for 22.9 s. p99 369 ms | The writer: computing 21%, stolen 22%; 55% idle | It waited for the daemon's reply to each block |
+| Ten machines lost | 1,152; 3,107; 3,244 ms | Readers 39%, the daemon 6%, sending 4%, stolen 9%; 42% idle | The preload from 120 s on, and the hosts |
 
 ## Zinfandel's 400 readers
 
-`scripts/fleet` then ran on the same machines for 288 s, with the fix: 60 daemons, two on each machine, 20 GB with caches of 1.4 GB, and 394 requests a second. The faults were 30 s with half of the
+`scripts/fleet` ran on the machines of the first run for 288 s: 60 daemons, two on each machine, 20 GB with caches of 1.4 GB, and 394 requests a second. The faults were 30 s with half of the
 requests throttled, the large checkpoint, and the writer's freeze.
 
 It checked 113,238 answers, with no violation and no error. The warm p50 was 8.8 ms and the p99 54 ms. Staleness had a p99 of 0.7 s and a maximum of 3.2 s.
@@ -199,26 +206,3 @@ It checked 113,238 answers, with no violation and no error. The warm p50 was 8.8
 - One of its two scans took 258 s. The other had not ended when the machines were shut down: its peers had stopped, and it was reading from the store at about 11 MB/s. Its answer is unchecked.
 - Requests cost $152 a month, against a target of $150.
 - The run is too short for the other targets that it missed. The commit ratio of 2.4 has a baseline of two commits, and the growth of the bucket (1.21) and of the daemons' memory (about 2, to 824 MiB) spans the warm-up and the large checkpoint.
-
-## The questions for the next two runs
-
-1. **Where does the time go at full size on `157215db`?** Most figures above predate the fix of section 1, and many bug fixes have followed. The same 30 readers answer it, without the writer's faults.
-2. **Does the fleet's p99 follow the gains on one machine?** One run of the final code answers it, alternately with `157215db` on the same machines.
-
-## The table of `157215db`
-
-One run of 18 minutes with the same data, load and roles, and equal shares. The hosts were far more contended than in the first run: they stole 11 to 15% of the readers' cores, and over 12% for a third of the requests.
-
-| Phase | Limit | Measured: 50%; 90%; last machine | Where the time went | Why the last were last |
-|---|---|---|---|---|
-| Load of 99 GB | 152 s of CPU time on 8 cores | 301 s | DuckDB 28%, the daemon 11%, sending 12%, stolen 9%; 41% idle | One machine |
-| Cold open | 0.2 s | 1.9; 2.9; 4.5 s | Not resolved | A slower machine |
-| Preload, at 2,000 requests a second | About 40 s | 95; 124; 207 s | Readers 15%, the daemon 14%, sending 11%, stolen 13%; 48% idle | Its host took its cores |
-| Requests at 5,000 | 0.1 ms | p50 5.7 ms. Machines' p99: 60; 224; 715 ms | Readers 28%, the daemon 2.5%, stolen 12%; 57% idle | 78% of the slowest 1% followed a checkpoint, and three machines had 67% |
-| Requests at 8,000 | | p50 6.3 ms. 167; 2,313; 3,185 ms | Readers 39%, the daemon 3%, stolen 15%; 43% idle | Two machines, which their hosts saturated, had 99% |
-| Requests at 12,000 | | p50 9.0 ms. 448; 3,064; 3,171 ms | Readers 53%, the daemon 4%, stolen 11%; 31% idle | Likewise, three had 94% |
-| Saturation | | 18,297 a second | Readers 74%, the daemon 5%, stolen 6%; 14% idle | Computing |
-| A checkpoint of 8,000 blocks | About 2 s | No commit for 22.9 s. p99 369 ms; staleness 5.5 s | The writer: computing 21%, stolen 22%; 55% idle | It waits for the daemon's reply to each block |
-| Ten machines lost, at 5,000 | 0 | 1,152; 3,107; 3,244 ms | Readers 39%, the daemon 6%, sending 4%, stolen 9%; 42% idle, over 217 s | The preload from 120 s on, and the hosts |
-
-On machines that lost under 3% to their hosts, the p99 in the 5 s after a checkpoint was 47 to 127 ms at 5,000 a second, against 22 to 31 ms otherwise, and 300 against 31 ms at 8,000.
