@@ -149,6 +149,15 @@ These were measured on one machine. The fleet measured only their sum. Each entr
 | One parse for all literals; more templates; wake-ups by CPU time; a key search of the tail; a prefetch | 0.97; 0.97; 0.98; 0.985; 0.965 of a request's CPU time | [request-cpu-time.md](request-cpu-time.md) |
 | A daemon's volumes share a bucket's request rate | Requests over the limit: 13-21 to 1.3-1.5 times. p99 of 1,000 databases: 4.2 to 0.24 s | [bucket-limit.md](bucket-limit.md) |
 
+**A small database at a low rate gained nothing.** `scripts/benchmark tenants --time-scale 0.3 --repeats 1` ran alternately with release `c98c3b9c`, on an idle machine:
+
+| | `c98c3b9c` | `0c3ad1a8` |
+|---|---|---|
+| Python: p99; CPU time of a request, ms | 17.3, 19.6, 18.3; 5.3, 5.7, 5.7 | 19.2, 22.5, 19.2; 5.2, 5.7, 4.3 |
+| `ATTACH`: the same | 20.0, 21.0, 16.4; 5.4, 5.7, 4.9 | 20.8, 23.7, 19.7; 5.3, 5.6, 5.0 |
+
+The p99 is 1 to 3 ms higher in each pair, although the ranges overlap. The bug fixes since that release had already shown such a rise through Python. Its cause is unknown.
+
 ## One slow machine is the fleet's p99
 
 A machine has 3% of the requests, so the fleet's p99 is about the p70 of its worst machine. The third run had three kinds:
