@@ -15,3 +15,7 @@ The first guesses, a stale listing of MinIO and its connection resets, were wron
 
 Behind that proxy on a loaded machine, probe objects remained after 88 of 90 imports before the change, and after none of 90 with it.
 A request that is more than 2 s late can still leave an object.
+
+**The test failed again,** with three objects, in the MinIO pass of the gate. Its proxy listed the bucket for each PUT, also without a quota, so the 50 PUTs of an import's probe were over 2 s late.
+On one saturated core, its log showed three or four PUTs after their delete in every run. `delete` removes such an object if it lands before that command's first listing.
+The imports now bypass the proxy, which lists the bucket only under a quota. The assertion is unchanged, and the test also stores a leftover probe object.

@@ -28,7 +28,9 @@ def quota(store, cleanup, monkeypatch):
     """The endpoint of every command. Refuses a PUT while the bucket exceeds `max_bytes`."""
 
     def handle_request(request):
-        if request.method == "PUT" and store.get_usage().stored_bytes > server.max_bytes:
+        # On MinIO, the usage takes a listing, which would delay the 50 PUTs of a probe by seconds.
+        is_limited = request.method == "PUT" and server.max_bytes < math.inf
+        if is_limited and store.get_usage().stored_bytes > server.max_bytes:
             return QUOTA_ERROR
         return forward_request(request, store.get_endpoint())
 
@@ -39,11 +41,13 @@ def quota(store, cleanup, monkeypatch):
 
 
 @pytest.fixture
-def full_url(store, url, quota, tmp_path):
-    """A volume whose history exceeds the quota."""
-    for seed in range(VERSION_COUNT):
-        (tmp_path / "x.duckdb").write_bytes(generate_database_bytes(BLOCK_COUNT, seed))
-        run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+def full_url(store, url, quota, tmp_path, monkeypatch):
+    """A volume whose history exceeds the quota. No request of its imports is left in `quota`."""
+    with monkeypatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT_URL", store.get_endpoint())
+        for seed in range(VERSION_COUNT):
+            (tmp_path / "x.duckdb").write_bytes(generate_database_bytes(BLOCK_COUNT, seed))
+            run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
     quota.max_bytes = store.get_usage().stored_bytes / 2
     return url
 
@@ -176,6 +180,7 @@ def test_retention_that_frees_nothing_names_the_remedy(full_url):
 
 
 def test_delete_makes_room_for_its_tombstone(store, full_url):
+    store.put_object(f"volume/probes/{0:016x}", b"a late PUT of an earlier writer's probe")
     run_successfully("delete", full_url, "--yes")
     assert list(store.list_objects()) == ["volume/manifest"]
 
