@@ -26,7 +26,7 @@ def count_words(pages):
 
 def test_user_manual_is_within_its_word_limit():
     # The limit must never be a reason to omit a known issue.
-    pages = list_pages("README.md", "docs/*.md", ":!docs/known-issues.md", ":!docs/internals")
+    pages = list_pages("README.md", "docs/*.md", ":!docs/known-issues*.md", ":!docs/internals")
     readme = (REPOSITORY_ROOT / "README.md").read_text()
     known_issues = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
     assert len(known_issues.split()) < MAX_KNOWN_ISSUES_SUMMARY_WORD_COUNT

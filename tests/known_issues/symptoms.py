@@ -2,7 +2,7 @@
 
 Each test asserts the correct behavior, and raises `KnownIssueError` only for its bug's symptom. Any
 other exception fails it, and so does a pass: move the test of a fixed bug to its regular suite, and
-delete the bug from docs/known-issues.md.
+delete the bug from docs/known-issues*.md.
 """
 
 import re
