@@ -164,7 +164,8 @@ def open_reader(
     ]:
         if value is not None:
             # With the key, a forked child joins its parent's daemon instead of resolving `value`.
-            options.attach_options |= {name: value, "sharing_key": os.urandom(16).hex()}
+            sharing_key = f"pailfs-python-{os.urandom(16).hex()}"
+            options.attach_options |= {name: value, "sharing_key": sharing_key}
     reader = Reader(InstanceSource(options, prepare_instance), limit)
     try:
         reader.cursor().close()

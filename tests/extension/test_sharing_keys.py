@@ -3,8 +3,10 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import pytest
 
+import pailfs
 from e2e.commands import run_successfully
 from e2e.support import count_rows, find_daemons, wait_until
 from extension.attachments import (
@@ -57,6 +59,16 @@ def test_key_keeps_the_version_of_a_reused_snapshot_name(url, writer, attach):
         run_successfully("snapshot", command, url, "daily")
     second_reader = attach("second", snapshot="daily", sharing_key="job")
     assert count_rows(first_reader) == count_rows(second_reader) == 1
+
+
+def test_key_without_a_lease_is_refused_only_for_an_age(url, writer, attach):
+    with pytest.raises(duckdb.Error, match="pass an absolute time, or at_version"):
+        attach("first", at="now", sharing_key="job", lease=False)
+    run_successfully("snapshot", "create", url, "daily")
+    assert count_rows(attach("second", snapshot="daily", sharing_key="job", lease=False)) == 1
+    # This reader generates a key for its forked children.
+    with pailfs.open_reader(url, at="now", lease=False) as reader:
+        assert count_rows(reader) == 1
 
 
 def test_simultaneous_attaches_during_commits_agree(

@@ -27,6 +27,8 @@ pub struct Options {
     pub has_reader_lease: bool,
     /// Readers with the same value select the same stored version. See [`Options::share_version`].
     pub sharing_id: Option<u32>,
+    /// Whether those readers would select different versions unless each stores a lease.
+    pub needs_sharing_lease: bool,
     /// The interval of compaction and garbage collection in a writer.
     pub maintenance_interval: Duration,
     /// The interval at which an active reader polls the manifest.
@@ -69,6 +71,7 @@ impl Default for Options {
             lease_duration: Duration::from_secs(30 * 60),
             has_reader_lease: true,
             sharing_id: None,
+            needs_sharing_lease: false,
             maintenance_interval: Duration::from_secs(60),
             poll_interval: Duration::from_secs(1),
             dormancy_timeout: Duration::MAX,

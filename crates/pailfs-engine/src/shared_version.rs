@@ -4,7 +4,8 @@
 //!
 //! Invariant: a reader first stores its lease, and then lists the others. It keeps its version only once
 //! each listed lease of its key has the same files or has ended. Of two readers, the later listing has the
-//! other's lease, so they cannot keep different versions.
+//! other's lease, so they cannot keep different versions. A reader that stores no lease cannot take part, and
+//! is refused if it selects by an age, which gives another version at each open.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,8 +17,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keys::LEASE_PREFIX;
 use crate::lease::format_lease_key;
-use crate::{Error, Options, Reader, Result, Snapshot, Version, VersionSelector, Volume};
+use crate::{
+    Error, Options, Reader, Result, Snapshot, TimeSelector, Version, VersionSelector, Volume,
+};
 
+/// Starts the keys that Python generates. Only forked children share those, and each checks its version.
+const GENERATED_KEY_PREFIX: &str = "pailfs-python-";
 const MAX_ATTEMPT_COUNT: u32 = 8;
 /// A reader with the lowest version checks this often whether the others have given up theirs.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,6 +35,8 @@ impl Options {
         let is_ambiguous = matches!(selector, VersionSelector::Named(_) | VersionSelector::At(_));
         let hash = xxh3_64(format!("{selector}\0{key}").as_bytes());
         self.sharing_id = is_ambiguous.then_some(hash as u32);
+        self.needs_sharing_lease = matches!(selector, VersionSelector::At(TimeSelector::Age(_)))
+            && !key.starts_with(GENERATED_KEY_PREFIX);
     }
 }
 
@@ -51,7 +58,17 @@ impl Volume {
 
     /// Returns the lowest version with other files than `snapshot` that another reader keeps or may keep.
     async fn find_conflicting_version(&self, snapshot: &Snapshot) -> Result<Option<Version>> {
-        let Some(own_id) = snapshot.get_lease_id() else { return Ok(None) };
+        let own_id = match snapshot.get_lease_id() {
+            Some(own_id) => own_id,
+            None if self.options.needs_sharing_lease => {
+                return Err(Error::InvalidArgument(
+                    "with lease=false or in a full store, a sharing_key cannot give its readers one \
+                     version for a relative `at`; pass an absolute time, or at_version"
+                        .into(),
+                ));
+            }
+            None => return Ok(None),
+        };
         let keys = self.list_sharing_leases(own_id).await?;
         if keys.is_empty() {
             return Ok(None);
