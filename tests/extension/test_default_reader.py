@@ -12,6 +12,7 @@ from extension.attachments import (
     get_status,
     wait_for_writer,
 )
+from extension.test_long_outages import is_reader_dormant, wait_for_daemon
 from extension.test_other_volumes import attach_other, other_url, writer  # noqa: F401
 
 # ruff: noqa: F811
@@ -71,6 +72,52 @@ def test_idle_default_reader_catches_up_after_a_failed_wait(store, writer, attac
     cursor, [version] = reader.cursor(), fetch_row(writer, "SELECT pailfs_version('db')")
     wait_until(lambda: get_status(cursor)["reader"]["version"] >= version)
     assert fetch_row(reader, QUERY) == (7,)
+
+
+@pytest.fixture
+def open_dormant_reader(attach, attach_other):
+    def open_and_wait():
+        reader = attach("reader", max_staleness="0s", idle_timeout=0.1, dormancy_timeout=1)
+        daemon_pid = get_status(reader)["daemon"]["pid"]
+        attach_other(reader, "other_reader").execute("SET max_execution_time = 60_000")
+        wait_for_daemon(daemon_pid, is_reader_dormant)
+        return reader
+
+    return open_and_wait
+
+
+def test_statement_passes_a_blocked_dormant_reader(store, writer, open_dormant_reader):
+    reader = open_dormant_reader()
+    with store.add_rule("pause", client="reader"):
+        assert fetch_row(reader, QUERY) == (0,)
+
+
+@pytest.mark.parametrize("change", ["CREATE MACRO db.abs(value) AS 7", "CREATE SCHEMA db.other"])
+def test_blocked_dormant_reader_keeps_its_names(store, writer, open_dormant_reader, change):
+    writer.execute(change)
+    reader = open_dormant_reader()
+    expected_error = pytest.raises(duckdb.Error, match="(?i)interrupt")
+    with store.add_rule("pause", client="reader"), expected_error:
+        fetch_row(reader, f"SET max_execution_time = 1000; {QUERY}")
+
+
+def test_statement_waits_for_a_dormant_reader_that_is_catching_up(
+    store, writer, open_dormant_reader
+):
+    def run_query_after_change():
+        writer.execute("DROP MACRO IF EXISTS db.main.abs")
+        with open_dormant_reader() as reader:
+            # This commit is too large to be stored in the manifest.
+            writer.execute("""
+                BEGIN; CREATE MACRO db.abs(value) AS value + 7;
+                INSERT INTO db.items SELECT hash(range) >> 1 FROM range(50_000); COMMIT
+            """)
+            filters = {"client": "reader", "key_contains": "logs/"}
+            with store.add_rule("delay_response", delay_ms=3000, **filters):
+                return fetch_row(reader, QUERY)
+
+    # On a stalled machine, the reader's poll takes longer than the statement waits for it.
+    assert any(run_query_after_change() == (7,) for _ in range(3))
 
 
 def test_statements_pass_a_blocked_default_reader_until_it_has_caught_up(store, writer, reader):

@@ -61,6 +61,11 @@ def is_reader_idle(status):
     return [report["staleness_seconds"] for report in status["readers"].values()] == [None]
 
 
+def is_reader_dormant(status):
+    replica_counts = [report["replica_count"] for report in status["readers"].values()]
+    return status["dormant"] and replica_counts == [0]
+
+
 def read_freshness(mount):
     return json.loads((mount.mountpoint / "freshness.json").read_bytes())
 
@@ -249,6 +254,18 @@ def test_idle_reader_starts_the_next_daemon(store, writer, open_reader, url):
     wait_until(lambda: len(list_reader_leases(url)) > 1)
 
 
+def test_dormant_reader_starts_the_next_daemon(store, url, writer, attach, pool, tmp_path):
+    reader = attach("reader", idle_timeout=0.1, dormancy_timeout=1)
+    daemon_pid = get_daemon_pid(reader)
+    wait_for_daemon(daemon_pid, is_reader_dormant)
+    kill_process(daemon_pid)
+    [next_pid] = wait_until(lambda: find_daemons(tmp_path / "reader"))
+    wait_until(lambda: len(list_reader_leases(url)) > 1)
+    wait_for_daemon(next_pid, is_reader_dormant)
+    store.add_rule("reset", client="reader")
+    assert pool.submit(count_rows, reader).result(60) == 1
+
+
 def test_cursor_without_a_replica_answers(cut_off_idle_reader, pool):
     """The reader has reused that cursor's replica."""
     _, cursors = cut_off_idle_reader("reset", version_count=8)
@@ -259,6 +276,32 @@ def test_wait_for_change_of_an_idle_reader_times_out(writer, cut_off_idle_reader
     """A silent outage shows no sooner than after 12 s."""
     reader, _ = cut_off_idle_reader("black_hole")
     assert pool.submit(reader.wait_for_change, writer.version - 1, 1).result(12) is None
+
+
+def test_failed_poll_ends_the_wait_for_change_of_an_idle_reader(writer, cut_off_idle_reader):
+    """Each of these waited 5 s for a poll, until the outage had lasted 12 s."""
+    reader, _ = cut_off_idle_reader("reset")
+    version = writer.version
+
+    def measure_wait():
+        started_at = time.monotonic()
+        assert reader.wait_for_change(version, timeout=0) is None
+        return time.monotonic() - started_at
+
+    assert min(measure_wait(), measure_wait()) < 5
+
+
+def test_max_staleness_fails_promptly_if_the_daemon_is_killed_in_an_outage(
+    store, writer, open_reader
+):
+    reader = open_reader(idle_timeout=3600)
+    daemon_pid = get_daemon_pid(reader)
+    store.add_rule("reset", client="reader")
+    with pytest.raises(pailfs.StaleSnapshotError, match="the bucket is unreachable"):
+        count_rows(reader, max_staleness=0)
+    kill_process(daemon_pid)
+    with pytest.raises(pailfs.StaleSnapshotError, match="within 2s"):
+        count_rows(reader, max_staleness=0)
 
 
 def test_max_staleness_fails_if_the_daemon_is_killed(store, attach, pool):

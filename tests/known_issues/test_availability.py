@@ -2,15 +2,11 @@
 
 import time
 from concurrent.futures import wait
-from contextlib import suppress
-from pathlib import Path
 
-import pytest
-
-import pailfs
-from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid, wait_until
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
 from extension.attachments import kill_process
+from extension.test_long_outages import is_reader_idle, wait_for_daemon
 from known_issues.symptoms import (
     KNOWN_ISSUE,
     check_completion,
@@ -41,32 +37,6 @@ def test_cursor_outlasts_a_killed_daemon_while_leases_are_refused(store, writer,
     assert query.result() == 2
 
 
-def list_reader_thread_ids():
-    thread_ids = set()
-    for task in Path("/proc/self/task").iterdir():
-        with suppress(FileNotFoundError, ProcessLookupError):
-            if (task / "comm").read_text() == "pailfs-reader\n":
-                thread_ids.add(task.name)
-    return thread_ids
-
-
-def test_dormant_reader_replaces_its_daemon_before_an_outage(store, url, writer, open_reader, pool):
-    other_thread_ids = list_reader_thread_ids()
-    reader = open_reader(idle_timeout=0.1, attach_options=OPTIONS)
-    assert count_rows(reader) == 1
-    daemon_pid = get_daemon_pid(reader)
-    wait_until(lambda: count_rows(reader) and list_reader_thread_ids() - other_thread_ids)
-    wait_until_dormant(url, "reader")
-    wait_until(lambda: list_reader_thread_ids() <= other_thread_ids)
-    kill_process(daemon_pid)
-    # No event shows that the reader has started no daemon.
-    time.sleep(3)
-    store.add_rule("reset", client="reader")
-    query = pool.submit(count_rows, reader)
-    check_completion(query, timeout=FRESHNESS_BOUND_SECONDS)
-    assert query.result() == 1
-
-
 def test_throttled_follower_is_no_outage(regions, url, writer, pool):
     regions.urls["east"] = url
     regions.start_follower().wait_for_version(writer.version)
@@ -78,25 +48,6 @@ def test_throttled_follower_is_no_outage(regions, url, writer, pool):
         query = pool.submit(count_rows, reader)
         wait([query], 30)
     check_result(query.result(60), expected=2, symptom=1)
-
-
-def test_max_staleness_fails_promptly_after_a_daemon_is_killed_in_an_outage(
-    store, writer, open_reader
-):
-    reader = open_reader(idle_timeout=3600)
-    assert count_rows(reader) == 1
-    daemon_pid = get_daemon_pid(reader)
-    store.add_rule("reset", client="reader")
-    time.sleep(FRESHNESS_BOUND_SECONDS)
-    # This query returns once the reader has detected the outage.
-    assert count_rows(reader) == 1
-    # The restart's timeout of 10 s starts after this, so no delay can shorten the measured time.
-    started_at = time.monotonic()
-    kill_process(daemon_pid)
-    with pytest.raises(pailfs.StaleSnapshotError):
-        count_rows(reader, max_staleness=2)
-    wait_seconds = time.monotonic() - started_at
-    report_symptom_if(wait_seconds > 9, f"the error took {wait_seconds:.1f} s")
 
 
 def test_dormant_reader_answers_in_an_outage_if_its_wal_exceeds_the_caches(
@@ -113,3 +64,15 @@ def test_dormant_reader_answers_in_an_outage_if_its_wal_exceeds_the_caches(
     store.add_rule("reset", client="reader")
     with report_matching_error("cannot open version .* from its cache"):
         assert count_rows(reader, "texts") == 100_000
+
+
+def test_wait_for_change_of_an_idle_reader_meets_its_timeout_in_a_silent_outage(
+    store, writer, open_reader
+):
+    reader = open_reader(idle_timeout=0.1)
+    wait_for_daemon(get_daemon_pid(reader), is_reader_idle)
+    store.add_rule("black_hole", client="reader")
+    started_at = time.monotonic()
+    assert reader.wait_for_change(writer.version, timeout=1) is None
+    wait_seconds = time.monotonic() - started_at
+    report_symptom_if(wait_seconds > 4, f"the wait took {wait_seconds:.1f} s")

@@ -2,6 +2,7 @@
 
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/replica_manager.hpp"
+#include "adapter/unused_volumes.hpp"
 #include "common/background_references.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/main/connection.hpp"
@@ -148,6 +149,11 @@ ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {
 shared_ptr<AttachedDatabase> ReplicaPool::FindAnyReplica() const {
 	lock_guard<mutex> guard(lock);
 	return replicas.empty() ? nullptr : replicas.rbegin()->second.database;
+}
+
+std::shared_ptr<const SavedNames> ReplicaPool::FindSavedNames() const {
+	lock_guard<mutex> guard(lock);
+	return saved_names;
 }
 
 shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const {
@@ -311,7 +317,13 @@ bool ReplicaPool::SendResidentBlocks(uint64_t id) const {
 }
 
 void ReplicaPool::CloseReplica(uint64_t id) const {
+	// Only this thread changes `replicas`.
+	auto is_last = !is_trial && replicas.size() == 1 && replicas.count(id) > 0;
+	auto names = is_last ? SaveNames(*replicas.at(id).database) : nullptr;
 	unique_lock<mutex> guard(lock);
+	if (is_last) {
+		saved_names = std::move(names);
+	}
 	auto entry = replicas.extract(id);
 	guard.unlock();
 	// The destructor can take a second. Wait for the queries' references, so that it runs on this thread.

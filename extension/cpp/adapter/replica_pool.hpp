@@ -11,6 +11,8 @@
 
 namespace pailfs {
 
+struct SavedNames;
+
 class ReplicaCatalog : public ReplayCatalog, public RevocableCatalog, public TunedCatalog {
 public:
 	using ReplayCatalog::ReplayCatalog;
@@ -54,6 +56,8 @@ public:
 
 	// Returns the replica that was opened last, or null. It can be in a replay.
 	shared_ptr<AttachedDatabase> FindAnyReplica() const;
+	// Returns the names of the last replica that was closed while it was the only one, or null.
+	std::shared_ptr<const SavedNames> FindSavedNames() const;
 	// Returns the pinned replica `id`, with the name and oid of `proxy`, or null if it was revoked and closed.
 	shared_ptr<AttachedDatabase> GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const;
 	// Gives the pinned `replica`, and each later one, the name of `proxy`.
@@ -102,6 +106,7 @@ private:
 	mutable mutex lock;
 	mutable Identifier name;
 	mutable std::map<uint64_t, Replica> replicas;
+	mutable std::shared_ptr<const SavedNames> saved_names;
 };
 
 } // namespace pailfs

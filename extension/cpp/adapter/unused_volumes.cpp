@@ -25,10 +25,23 @@
 #include <utility>
 
 namespace pailfs {
+
+struct SavedNames {
+	identifier_set_t schemas;
+	// See ListEntryNames.
+	map<CatalogType, std::optional<identifier_set_t>> entries;
+};
+
 namespace {
 
 // A volume with more schemas and entries of one type is searched in order, which costs less than their comparison.
 constexpr idx_t MAX_COMPARED_ENTRY_COUNT = 32;
+
+constexpr std::array BUILT_IN_TYPES {
+    CatalogType::SCALAR_FUNCTION_ENTRY, CatalogType::AGGREGATE_FUNCTION_ENTRY, CatalogType::WINDOW_FUNCTION_ENTRY,
+    CatalogType::MACRO_ENTRY,           CatalogType::TABLE_FUNCTION_ENTRY,     CatalogType::TABLE_MACRO_ENTRY,
+    CatalogType::PRAGMA_FUNCTION_ENTRY, CatalogType::COPY_FUNCTION_ENTRY,      CatalogType::TYPE_ENTRY,
+    CatalogType::COLLATION_ENTRY,       CatalogType::COORDINATE_SYSTEM_ENTRY};
 
 // What one statement has found out about the volumes that it does not use.
 struct LookupRules : ClientContextState {
@@ -98,10 +111,11 @@ bool SearchesSeveralDatabases(ClientContext &context) {
 }
 
 // Returns the replica that a transaction would get, or the one that was opened last if `reader` cannot become current
-// soon. Returns null for a dormant reader.
+// soon. Returns null if it then has none, as after dormancy.
 weak_ptr<AttachedDatabase> FindCurrentReplica(ClientContext &context, ProxyCatalog &reader) {
 	// A replay must not wait for a reader, which can be its own.
-	if (auto last_replica = reader.pool->FindAnyReplica(); !last_replica || ReplayManager::GetReplayedDatabase()) {
+	if (auto last_replica = reader.pool->FindAnyReplica();
+	    (!last_replica && !reader.pool->FindSavedNames()) || ReplayManager::GetReplayedDatabase()) {
 		return last_replica;
 	}
 	EnableCancellation(context);
@@ -110,24 +124,37 @@ weak_ptr<AttachedDatabase> FindCurrentReplica(ClientContext &context, ProxyCatal
 	return replica ? replica : reader.pool->FindAnyReplica();
 }
 
-// Returns the database with the entries of `database`, which for a reader is a replica. Returns null if only a
-// transaction can find them.
-shared_ptr<AttachedDatabase> FindEntrySource(ClientContext &context, AttachedDatabase &database) {
+// At most one member is set. With none, only a transaction can find the entries.
+struct EntrySource {
+	shared_ptr<AttachedDatabase> database;
+	std::shared_ptr<const SavedNames> saved_names;
+};
+
+// Returns what has the entries of `database`, which for a reader is a replica, or the names of its last one.
+EntrySource FindEntrySource(ClientContext &context, AttachedDatabase &database) {
 	if (!IsReader(database)) {
-		return database.GetCatalog().IsDuckCatalog() ? database.shared_from_this() : nullptr;
+		return {database.GetCatalog().IsDuckCatalog() ? database.shared_from_this() : nullptr, nullptr};
 	}
 	// The replica can be outdated, and another database would then answer for a name that it lacks.
 	if (SearchesSeveralDatabases(context)) {
-		return nullptr;
+		return {};
 	}
 	auto &state = ConnectionState::Get(context);
 	unique_lock<mutex> guard(state.lock);
 	if (auto hold = state.holds.find(database.oid); hold != state.holds.end() && hold->second.hold) {
-		return nullptr;
+		return {};
 	}
 	guard.unlock();
-	auto find_replica = [&] { return FindCurrentReplica(context, database.GetCatalog().Cast<ProxyCatalog>()); };
-	return ComputeOncePerStatement(context, &LookupRules::replicas, database.oid, find_replica).lock();
+	auto &reader = database.GetCatalog().Cast<ProxyCatalog>();
+	auto find_replica = [&] { return FindCurrentReplica(context, reader); };
+	auto replica = ComputeOncePerStatement(context, &LookupRules::replicas, database.oid, find_replica).lock();
+	// The saved names can be of any age, so a statement waits for a reader whose store has just shown a later version.
+	auto needs_saved_names = !replica && !is_catching_up(*reader.reader) && !reader.pool->FindAnyReplica();
+	return {replica, needs_saved_names ? reader.pool->FindSavedNames() : nullptr};
+}
+
+CatalogSet &GetSchemaSet(AttachedDatabase &database) {
+	return database.GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet();
 }
 
 // Calls `visit` with each version of each entry, whichever transaction sees it, while `visit` returns true. Returns
@@ -164,17 +191,20 @@ bool AddEntryNames(CatalogSet &schemas, CatalogType type, identifier_set_t &name
 	});
 }
 
-// Returns the names that users have given to entries that a lookup of `type` can find. Returns none if `database` has
-// too many, or if only a transaction can find them.
-std::optional<identifier_set_t> ListEntryNames(ClientContext &context, AttachedDatabase &database, CatalogType type) {
-	auto source = FindEntrySource(context, database);
+// Returns the names that a lookup of `type` can find in the DuckCatalog of `database`. Returns none if it has too many.
+std::optional<identifier_set_t> ListEntryNames(AttachedDatabase &database, CatalogType type) {
 	identifier_set_t names;
 	idx_t entry_count = 0;
-	if (source &&
-	    AddEntryNames(source->GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet(), type, names, entry_count)) {
-		return names;
+	return AddEntryNames(GetSchemaSet(database), type, names, entry_count) ? std::optional(names) : std::nullopt;
+}
+
+// Like the above, for any `database`. Also returns none if only a transaction can find the names.
+std::optional<identifier_set_t> ListEntryNames(ClientContext &context, AttachedDatabase &database, CatalogType type) {
+	auto source = FindEntrySource(context, database);
+	if (source.saved_names) {
+		return source.saved_names->entries.at(type);
 	}
-	return std::nullopt;
+	return source.database ? ListEntryNames(*source.database, type) : std::nullopt;
 }
 
 bool HasSystemEntry(ClientContext &context, const Identifier &schema_name, CatalogType type,
@@ -255,6 +285,18 @@ void QualifySelectedDatabases(ClientContext &context, SetStatement &statement) {
 
 } // namespace
 
+std::shared_ptr<const SavedNames> SaveNames(AttachedDatabase &replica) {
+	auto names = std::make_shared<SavedNames>();
+	VisitVersions(GetSchemaSet(replica), [&](CatalogEntry &schema) {
+		names->schemas.insert(schema.name);
+		return true;
+	});
+	for (auto type : BUILT_IN_TYPES) {
+		names->entries[type] = ListEntryNames(replica, type);
+	}
+	return names;
+}
+
 void RegisterUnusedVolumes(DatabaseInstance &instance) {
 	PlannerExtension extension;
 	extension.pre_bind_function = [](PlannerExtensionInput &input, SQLStatement &statement) {
@@ -266,11 +308,6 @@ void RegisterUnusedVolumes(DatabaseInstance &instance) {
 }
 
 CatalogLookupBehavior ChooseLookupRule(AttachedDatabase &volume, CatalogType type) {
-	static constexpr std::array BUILT_IN_TYPES {
-	    CatalogType::SCALAR_FUNCTION_ENTRY, CatalogType::AGGREGATE_FUNCTION_ENTRY, CatalogType::WINDOW_FUNCTION_ENTRY,
-	    CatalogType::MACRO_ENTRY,           CatalogType::TABLE_FUNCTION_ENTRY,     CatalogType::TABLE_MACRO_ENTRY,
-	    CatalogType::PRAGMA_FUNCTION_ENTRY, CatalogType::COPY_FUNCTION_ENTRY,      CatalogType::TYPE_ENTRY,
-	    CatalogType::COLLATION_ENTRY,       CatalogType::COORDINATE_SYSTEM_ENTRY};
 	auto statement_context = FindStatementContext();
 	if (!statement_context || statement_context->db.get() != &volume.GetDatabase() ||
 	    ReplayManager::GetReplayedDatabase() || std::count(BUILT_IN_TYPES.begin(), BUILT_IN_TYPES.end(), type) == 0) {
@@ -291,7 +328,10 @@ bool MayHaveSchema(ClientContext &context, AttachedDatabase &volume, const Ident
 		return true;
 	}
 	auto source = FindEntrySource(context, volume);
-	return !source || source->GetCatalog().Cast<DuckCatalog>().GetSchemaCatalogSet().GetHeadEntry(name);
+	if (source.saved_names) {
+		return source.saved_names->schemas.count(name) > 0;
+	}
+	return !source.database || GetSchemaSet(*source.database).GetHeadEntry(name);
 }
 
 bool IsScanForHint() {

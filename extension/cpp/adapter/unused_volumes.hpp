@@ -5,15 +5,20 @@
 // qualifies a name. It searches all databases for the hint in the error of a missing name.
 //
 // Invariant: a volume is only skipped if it cannot have the name. A reader decides that by its current replica, for
-// which it waits briefly, and by an earlier one if its store is failing or too slow. So it does so for functions only
-// while the connection or the statement has selected another database, and never if the search path has several
-// databases.
+// which it waits briefly, and by the names of an earlier one if its store is failing or too slow. So it does so for
+// functions only while the connection or the statement has selected another database, and never if the search path has
+// several databases.
 #pragma once
 
 #include "common.hpp"
 #include "duckdb/catalog/catalog.hpp"
 
 namespace pailfs {
+
+// The names that the lookups compare, which outlast a reader's last replica.
+struct SavedNames;
+
+std::shared_ptr<const SavedNames> SaveNames(AttachedDatabase &replica);
 
 // Qualifies the database in each `USE` of `instance`.
 void RegisterUnusedVolumes(DatabaseInstance &instance);

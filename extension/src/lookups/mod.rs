@@ -26,6 +26,10 @@ pub(crate) fn pin_for_lookup(reader: &Reader, max_execution_milliseconds: i64) -
     Box::new(LookupPin(run_with_reader_timeout(timeout, pin).ok().flatten()))
 }
 
+pub(crate) fn is_catching_up(reader: &Reader) -> bool {
+    reader.get_follower().is_catching_up()
+}
+
 impl LookupPin {
     pub fn get_replica_id(&self) -> u64 {
         self.0.as_ref().map_or(0, |pin| pin.replica_id)

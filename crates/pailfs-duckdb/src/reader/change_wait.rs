@@ -63,6 +63,7 @@ impl ChangeWait {
         self.was_idle
             && !is_confirmed(state.status.version)
             && !freshness.is_outage(now)
+            && !freshness.has_poll_failed_since(self.started_at)
             && (is_confirmed(freshness.latest_version) || now < self.started_at + WAKE_POLL_TIMEOUT)
     }
 

@@ -1,4 +1,5 @@
 //! A dormant reader has no replica and no thread. Its next request starts the thread again.
+//! [`super::daemon_watch`] keeps its daemon running.
 
 use pailfs_client::{Error, ErrorKind, Result};
 

@@ -328,6 +328,16 @@ impl Follower {
         pin
     }
 
+    /// Whether a recent poll has found a later version than this reader's, and the store has not failed since.
+    pub fn is_catching_up(&self) -> bool {
+        self.lock_state().is_ok_and(|state| {
+            let (State { freshness, status, .. }, now) = (&*state, read_clock());
+            freshness.latest_version > status.version
+                && freshness.get_staleness(freshness.latest_version, now) <= FRESHNESS_BOUND
+                && !freshness.is_store_failing(now)
+        })
+    }
+
     /// Makes the daemon confirm a version that meets `requirements` and `staleness_bound` as of
     /// `arrived_at`. Returns the `min_version` of `requirements`, as a version of this volume.
     fn poll_daemon(
@@ -345,8 +355,13 @@ impl Follower {
         let max_staleness =
             max_staleness.min(staleness_bound).saturating_add(read_clock() - arrived_at);
         let request = Request::Poll { min_version, max_staleness };
+        let was_store_failing = state.freshness.was_store_failing();
         let report = MutexGuard::unlocked(state, || {
-            self.source.request_freshness_across_restart(&request, has_max_staleness)
+            self.source.request_freshness_across_restart(
+                &request,
+                has_max_staleness,
+                was_store_failing,
+            )
         });
         state.waiter_count -= 1;
         state.last_request_at = read_clock();

@@ -65,6 +65,8 @@ pub(super) struct FreshnessLog {
     last_report_at: Duration,
     is_unreachable: bool,
     failure_duration: Duration,
+    /// The last report for which [`Self::is_store_failing`] was true.
+    failure_reported_at: Option<Duration>,
     /// When the current outage was first reported.
     outage_reported_at: Option<Duration>,
     /// A poll that was sent at this time, or later, has failed.
@@ -102,6 +104,9 @@ impl FreshnessLog {
             self.first_version = freshness.first_version;
             self.is_unreachable = !freshness.is_reachable;
             self.failure_duration = freshness.failure_duration;
+            if self.is_store_failing(*measured_at) {
+                self.failure_reported_at = Some(*measured_at);
+            }
             self.outage_reported_at =
                 freshness.has_outage.then(|| self.outage_reported_at.unwrap_or(*measured_at));
             self.failed_poll_sent_at =
@@ -159,6 +164,17 @@ impl FreshnessLog {
     pub fn is_store_failing(&self, time: Duration) -> bool {
         self.failure_duration >= MIN_FAILURE_DURATION
             && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
+    }
+
+    /// Whether the store's requests were reported as failing, and no later poll is known to have succeeded.
+    pub fn was_store_failing(&self) -> bool {
+        self.failure_reported_at
+            .is_some_and(|time| self.confirmations.values().all(|&at| at < time))
+    }
+
+    /// Whether the store is unreachable, and a poll that was sent after `time` has failed.
+    pub fn has_poll_failed_since(&self, time: Duration) -> bool {
+        self.is_unreachable && self.failed_poll_sent_at >= Some(time)
     }
 
     /// Whether the store had an outage shortly before `time`, or since.

@@ -20,6 +20,7 @@ mod change_recorder;
 mod change_wait;
 mod clock;
 mod column_blocks;
+mod daemon_watch;
 mod dormancy;
 mod follower;
 mod freshness;

@@ -72,6 +72,11 @@ impl Source {
         self.session.lock().clone()
     }
 
+    /// Whether the daemon of the last session has exited.
+    pub fn has_daemon_exited(&self) -> bool {
+        self.get_session().check_failure().is_err_and(|error| error.kind == ErrorKind::Disconnected)
+    }
+
     /// Runs `call`, and repeats it on a new daemon if necessary.
     pub fn call_daemon<T>(&self, call: impl Fn(&Session) -> Result<T>) -> Result<T> {
         self.call_with_timeout(RESTART_TIMEOUT, call)
@@ -101,16 +106,21 @@ impl Source {
     }
 
     /// Like [`Self::request_freshness`]. Without `has_max_staleness`, waits until the next daemon
-    /// has opened the volume or failed.
+    /// has opened the volume or failed. `was_store_failing` is the last daemon's report.
     pub fn request_freshness_across_restart(
         &self,
         request: &Request,
         has_max_staleness: bool,
+        was_store_failing: bool,
     ) -> Result<FreshnessReport> {
         let began_at = *self.restart_began_at.lock();
         let elapsed = began_at.map_or(Duration::ZERO, |time| read_clock() - time);
         let strict_timeout = STRICT_RESTART_TIMEOUT.saturating_sub(elapsed).max(MIN_RESTART_WAIT);
-        let timeout = if has_max_staleness { strict_timeout } else { Duration::MAX };
+        let timeout = match has_max_staleness {
+            true if was_store_failing => MIN_RESTART_WAIT,
+            true => strict_timeout,
+            false => Duration::MAX,
+        };
         self.request_freshness_with_timeout(request, timeout)
     }
 

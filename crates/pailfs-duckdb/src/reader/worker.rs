@@ -10,6 +10,7 @@ use pailfs_client::{Error, ErrorKind, Result, Session, Snapshot};
 
 use super::change_recorder::{PendingStep, RecordedVersion};
 use super::clock::{read_clock, wait_for_notification, wait_while};
+use super::daemon_watch::watch_daemon;
 use super::follower::State;
 use super::replay_monitor::ReplayMonitor;
 use super::replica_limit::ReplicaLimit;
@@ -92,7 +93,9 @@ impl Worker {
             }
             let mut state = follower.state.lock();
             if self.is_dormancy_reported && state.is_dormancy_due(&follower.options) {
-                return state.enter_dormancy(self);
+                state.enter_dormancy(self);
+                drop(state);
+                return watch_daemon(&follower);
             }
         }
         let error = Error::new(ErrorKind::Storage, "the reader's background thread panicked");
@@ -143,8 +146,7 @@ impl Worker {
     /// each session, since the start can fail permanently.
     fn wake_if_daemon_exited(&mut self) {
         let session = self.follower.source.get_session();
-        let has_exited =
-            session.check_failure().is_err_and(|error| error.kind == ErrorKind::Disconnected);
+        let has_exited = self.follower.source.has_daemon_exited();
         if has_exited && !self.ended_session.ptr_eq(&Arc::downgrade(&session)) {
             self.ended_session = Arc::downgrade(&session);
             self.follower.request_poll();
