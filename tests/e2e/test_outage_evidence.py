@@ -111,7 +111,9 @@ def test_follower_that_can_store_no_record_is_no_outage_until_it_is_killed(
     assert count_rows(reader) == 2
 
 
-def test_replica_is_readable_in_a_full_store(regions, writer, cleanup, monkeypatch):
+def test_replica_that_is_behind_in_a_full_store_answers_only_once_its_follower_is_stopped(
+    regions, writer, cleanup, monkeypatch
+):
     west, is_full = regions.stores["west"], False
 
     def handle_request(request):
@@ -122,13 +124,24 @@ def test_replica_is_readable_in_a_full_store(regions, writer, cleanup, monkeypat
     proxy = cleanup.enter_context(MockServer(handle_request))
     environment = west.get_environment("follower") | {"AWS_ENDPOINT_URL": proxy.endpoint}
     monkeypatch.setattr(west, "get_environment", lambda _: environment)
-    regions.start_follower().wait_for_version(writer.version)
+    writer.execute("CHECKPOINT")
+    writer.close()
+    follower = regions.start_follower()
+    follower.wait_for_version(regions.get_status("east")["version"])
     reader = regions.open_reader(idle_timeout=600)
     assert count_rows(reader) == 1
     is_full = True
-    insert_row(writer)
+    # The follower reports this after 5 s without a record.
+    follower.wait_for_state("unreachable")
+    assert west.list_objects("volume/unthrottled")
+    insert_row(regions.open_writer("east"))
     time.sleep(FRESHNESS_BOUND_SECONDS)
-    assert count_rows(reader) == 1
+    wait_until(lambda: not west.list_objects("volume/unthrottled"))
+    with ThreadPoolExecutor() as pool:
+        row_count = start_waiting_query(pool, west, reader)
+        is_waiting = not row_count.done()
+        follower.stop()
+        assert (is_waiting, row_count.result(60)) == (True, 1)
 
 
 def test_throttled_follower_keeps_its_marker_while_the_replica_is_current(regions, writer):

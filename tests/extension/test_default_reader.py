@@ -96,7 +96,7 @@ def test_statement_passes_a_blocked_dormant_reader(store, writer, open_dormant_r
 def test_blocked_dormant_reader_keeps_its_names(store, writer, open_dormant_reader, change):
     writer.execute(change)
     reader = open_dormant_reader()
-    expected_error = pytest.raises(duckdb.Error, match="(?i)interrupt")
+    expected_error = pytest.raises(duckdb.Error, match=r"(?i)interrupt")
     with store.add_rule("pause", client="reader"), expected_error:
         fetch_row(reader, f"SET max_execution_time = 1000; {QUERY}")
 

@@ -193,6 +193,11 @@ impl Store {
         })
     }
 
+    /// Whether the store has been refusing a write for lack of space for `min_duration`.
+    pub fn is_full(&self, min_duration: Duration) -> bool {
+        self.executor.health.find_outage(min_duration).is_some_and(|error| error.is_out_of_space())
+    }
+
     /// Returns whether a running control request has received a part of its body within `interval`.
     pub fn is_receiving_control_reply(&self, interval: Duration) -> bool {
         self.executor.downloads.has_control_progress(interval)

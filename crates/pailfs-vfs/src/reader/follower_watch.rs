@@ -13,8 +13,8 @@
 //!   Its lag is no evidence. Before its first copy, the volume has no version of the source that
 //!   could lag, and is treated as in an outage.
 //! - That duration starts again if the store throttles a write of this reader, or if the follower has
-//!   deleted [`UNTHROTTLED_KEY`]: a throttled follower can store no record either. The latter also ends
-//!   the outage that its last record reports.
+//!   deleted [`UNTHROTTLED_KEY`]: a follower that is throttled or out of space can store no record either.
+//!   The latter also ends the outage that its last record reports.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -300,7 +300,9 @@ impl FollowerWatch {
                 Err(error.into())
             }
             error if waited > sync_timeout => {
-                let cause = format!("the replica's follower has not caught up in {sync_timeout:?}");
+                let cause = format!(
+                    "the replica's follower has not caught up in {sync_timeout:?}; it is slow, throttled or out of space"
+                );
                 Err(Error::Store(error.unwrap_or(StoreError::Throttled(cause.into()))))
             }
             _ => Ok(()),

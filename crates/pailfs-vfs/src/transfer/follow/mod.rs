@@ -179,7 +179,7 @@ impl Follower {
         tokio::select! {
             biased;
             error = self.run_sessions() => error,
-            never = self.marker.delete_while_throttled(&self.source, self.target.get_store(), &self.progress) => match never {},
+            never = self.marker.delete_while_throttled(&self.source, &self.target, &self.progress) => match never {},
         }
     }
 
@@ -189,18 +189,28 @@ impl Follower {
             if !self.is_retryable(&error) {
                 return error;
             }
+            self.marker.record_session_error(&error);
             tracing::warn!(%error, "the replication is interrupted, and will resume");
             self.progress.lock().interruption = Some(Interruption::Failure(error.to_string()));
             if let Some(records) = &self.session.lock().records {
                 records.writer.fail(Error::Closed);
             }
-            timeout(RELEASE_TIMEOUT, self.close()).await.unwrap_or(());
+            timeout(RELEASE_TIMEOUT, self.close_session()).await.unwrap_or(());
             sleep(RETRY_DELAY).await;
         }
     }
 
     /// Tells the replica's readers that the follower has stopped, and releases both leases.
     pub async fn close(&self) {
+        if self.marker.delete_record_if_full(self.target.get_store()).await
+            && let Some(records) = &self.session.lock().records
+        {
+            records.writer.fail(Error::Closed);
+        }
+        self.close_session().await;
+    }
+
+    async fn close_session(&self) {
         let Session { reader, records } = std::mem::take(&mut *self.session.lock());
         let close_writer = async {
             let Some(records) = records else { return };

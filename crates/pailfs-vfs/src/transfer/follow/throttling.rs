@@ -1,4 +1,4 @@
-//! Showing the replica's readers that the follower is throttled, and has not stopped.
+//! Showing the replica's readers that the follower is throttled or out of space, and has not stopped.
 //!
 //! Such a follower may be unable to store anything, so the signal is the *absence* of the marker
 //! [`UNTHROTTLED_KEY`]. One DELETE that the store admits is then enough for throttling of any duration.
@@ -8,8 +8,9 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::try_join;
 use pailfs_engine::format::{Envelope, FollowerRecord};
-use pailfs_engine::{Result, UNTHROTTLED_KEY, Volume};
+use pailfs_engine::{Error, FOLLOWER_RECORD_KEY, Result, UNTHROTTLED_KEY, Volume};
 use pailfs_store::{MIN_OUTAGE_DURATION, Store};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -25,23 +26,36 @@ const RECORDS_PER_MARKER: u64 = 60;
 #[derive(Default)]
 pub(super) struct UnthrottledMarker {
     may_be_deleted: AtomicBool,
+    /// Whether a lack of space has ended a session since the last marker was stored. Later sessions then
+    /// fail without retrying a write.
+    has_session_lacked_space: AtomicBool,
+    /// Whether a full store has caused the last DELETE, and has accepted no marker since.
+    is_store_full: AtomicBool,
 }
 
 impl UnthrottledMarker {
-    /// Deletes the marker whenever `target` defers this process's writes, also before its takeover. While the
+    /// Deletes the marker whenever `replica` defers this process's writes, also before its takeover. While the
     /// replica is current, and in an outage of `source`, it keeps the marker, so that the readers continue.
     pub async fn delete_while_throttled(
         &self,
         source: &Volume,
-        target: &Store,
+        replica: &Volume,
         progress: &Mutex<FollowerProgress>,
     ) -> Infallible {
+        let target = replica.get_store();
         loop {
             sleep(CHECK_INTERVAL).await;
-            while target.is_deferring_writes(MIN_THROTTLING_DURATION)
-                && source.get_store().get_failure_duration() < MIN_OUTAGE_DURATION
+            while source.get_store().get_failure_duration() < MIN_OUTAGE_DURATION
                 && progress.lock().get_lag(source).is_none_or(|lag| lag > MIN_THROTTLING_DURATION)
             {
+                // The lag also grows while a restarted session waits for space, although it has nothing to copy.
+                let is_store_full = (self.has_session_lacked_space.load(Relaxed)
+                    || target.is_full(MIN_THROTTLING_DURATION))
+                    && lacks_sync(source, replica).await.unwrap_or(false);
+                if !is_store_full && !target.is_deferring_writes(MIN_THROTTLING_DURATION) {
+                    break;
+                }
+                self.is_store_full.store(is_store_full, Relaxed);
                 // This future can be dropped during the DELETE, and a PUT can overtake it.
                 self.may_be_deleted.store(true, Relaxed);
                 drop(target.delete(&[UNTHROTTLED_KEY.into()]).await);
@@ -51,13 +65,35 @@ impl UnthrottledMarker {
         }
     }
 
+    pub fn record_session_error(&self, error: &Error) {
+        self.has_session_lacked_space.fetch_or(error.is_out_of_space(), Relaxed);
+    }
+
     /// Precedes the record that follows `last_record`.
     pub async fn store_if_due(&self, target: &Store, last_record: &FollowerRecord) -> Result<()> {
         if self.may_be_deleted.swap(false, Relaxed)
             || last_record.sequence.is_multiple_of(RECORDS_PER_MARKER)
         {
             target.put(UNTHROTTLED_KEY, last_record.encode()).await?;
+            self.is_store_full.store(false, Relaxed);
+            self.has_session_lacked_space.store(false, Relaxed);
         }
         Ok(())
     }
+
+    /// Shows a stop in a full store, which would refuse the marker until an operator acts. Readers ignore a
+    /// missing marker if the record is missing too. The process must store no further record.
+    pub async fn delete_record_if_full(&self, target: &Store) -> bool {
+        self.is_store_full.load(Relaxed)
+            && target.delete(&[FOLLOWER_RECORD_KEY.into()]).await.is_ok()
+    }
+}
+
+/// Whether `source` has a later sync than the one that `replica` has copied.
+async fn lacks_sync(source: &Volume, replica: &Volume) -> Result<bool> {
+    let ((source, _), (replica, _)) =
+        try_join(source.read_manifest(), replica.read_manifest()).await?;
+    Ok(replica.get_source_commit().is_some_and(|commit| {
+        commit.source_id == source.volume_id.0 && commit.version < source.sync_version.0
+    }))
 }
