@@ -10,3 +10,6 @@ that question after an expiry, but not the trial open that follows it.
 **Fix:** it repeats both.
 
 **Test:** `test_standby_takes_over_after_a_pause_has_ended_its_lease` in `tests/extension/test_standby_restarts.py`.
+
+**Second trigger,** from another independent tester (a model): the pause came during the first trial open, which precedes the wait, and was not repeated. It now is. The test is
+`test_standby_takes_over_after_a_pause_in_its_first_trial_open`.

@@ -10,7 +10,7 @@ import duckdb
 import pytest
 
 from e2e.commands import get_status
-from e2e.support import count_rows, find_daemons, read_bucket, wait_until
+from e2e.support import count_open_snapshots, count_rows, find_daemons, read_bucket, wait_until
 from e2e.test_dormancy import SHORT_LEASE, list_reader_leases
 from extension.attachments import attach_volume, create_attach_function, kill_process  # noqa: F401
 from testkit.mount import pause_process
@@ -65,6 +65,31 @@ def test_standby_takes_over_after_a_pause_has_ended_its_lease(store, url, writer
         wait_until(lambda: not list_reader_leases(url))
     finally:
         os.kill(pid, signal.SIGCONT)
+    assert standby.read_line() == "[(1,)]"
+
+
+def test_standby_takes_over_after_a_pause_in_its_first_trial_open(
+    store, url, writer, start_python, tmp_path
+):
+    # The WAL is too large for the manifest, so the trial open reads a log.
+    writer.execute("CREATE TABLE hashes AS SELECT hash(range), hash(-range) FROM range(100_000)")
+    cache_directory = tmp_path / "standby"
+    with store.add_rule("pause", client="standby", method="GET", key_contains="logs/") as rule:
+        standby = start_python(f"""
+            os.environ["AWS_ENDPOINT_URL"] = {store.get_endpoint("standby")!r}
+            writer = pailfs.open_writer(
+                url, if_active="wait", mount_options={SHORT_LEASE},
+                attach_options={{"dormancy_timeout": 1}}, cache_directory={str(cache_directory)!r},
+            )
+            print(writer.execute({INSERT_ITEM!r}).fetchall())
+        """)
+        rule.wait_until_triggered()
+        [daemon_pid] = find_daemons(cache_directory)
+        wait_until(lambda: count_open_snapshots(daemon_pid))
+        pause_process(standby.pid)
+    writer.execute(INSERT_ITEM).close()
+    wait_until(lambda: not list_reader_leases(url))
+    standby.send_signal(signal.SIGCONT)
     assert standby.read_line() == "[(1,)]"
 
 

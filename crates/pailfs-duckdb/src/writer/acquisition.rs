@@ -35,7 +35,9 @@ pub(super) fn open_writer_session(
     loop {
         let registration = Registration::register_writer(options, instance_id, session.clone())?;
         // A standby runs this too, so that a wrong option fails now, and not when it is needed.
-        let checked_version = check_database(&session, options, None, &check_name, &open_trial);
+        let checked_version = retry_after_expiry(options, || {
+            check_database(&session, options, None, &check_name, &open_trial)
+        });
         let may_restart = checked_version.is_err() || options.if_active == IfActive::Wait;
         let result = checked_version.and_then(|version| {
             acquire_volume(&session, &registration, options, version, &check_name, &open_trial)
