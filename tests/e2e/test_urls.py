@@ -7,6 +7,7 @@ import pytest
 
 import pailfs
 from e2e.commands import get_status, run_expecting_error, run_successfully
+from e2e.support import read_bucket
 from extension.attachments import attach_volume, fetch_row
 
 
@@ -63,6 +64,24 @@ def test_missing_volume_names_an_invisible_character(url, open_reader):
     assert "U+200B" in run_expecting_error("verify", pasted_url)
     with pytest.raises(pailfs.MountError, match=r"does not exist.*U\+200B"):
         open_reader(pasted_url)
+
+
+@pytest.mark.parametrize("suffix", ['"', "',"])
+def test_trailing_delimiter_creates_no_volume(
+    store, url, suffix, open_reader, open_writer, tmp_path
+):
+    import_name(url, tmp_path / "source.duckdb")
+    objects = read_bucket(store)
+    for open_volume in (open_writer, open_reader):
+        with pytest.raises(pailfs.MountError, match=f"ends with the character {suffix[-1]}"):
+            open_volume(url + suffix)
+    assert not store.list_objects(f"volume{suffix}/manifest")
+
+    # An earlier release has created such volumes.
+    for key, body in objects.items():
+        store.put_object(key.replace("volume/", f"volume{suffix}/", 1), body)
+    open_writer(url + suffix).execute("INSERT INTO names VALUES ('new')")
+    assert open_reader(url + suffix).execute("FROM names").fetchall() == [(url,), ("new",)]
 
 
 def test_reader_takes_no_option_from_the_name_of_its_volume(url, open_reader, tmp_path):

@@ -26,10 +26,10 @@ pub fn parse_url(text: &str) -> Result<VolumeUrl> {
     Ok(text.parse()?)
 }
 
-/// Formats `error`. If a volume does not exist, names an invisible character of a URL argument.
+/// Formats `error`. If a volume does not exist, names a pasted character of a URL argument.
 pub fn format_error(error: &anyhow::Error) -> String {
     let mut urls = std::env::args_os().filter_map(|text| parse_url(text.to_str()?).ok());
-    match (find_engine_error(error), urls.find_map(|url| url.describe_invisible_character())) {
+    match (find_engine_error(error), urls.find_map(|url| url.describe_pasted_character())) {
         (Some(Error::VolumeNotFound), Some(cause)) => format!("{error:#}; {cause}"),
         _ => format!("{error:#}"),
     }

@@ -19,6 +19,9 @@ const FILE_EXTENSIONS: [&str; 4] = ["duckdb", "ddb", "db", "wal"];
 /// A parameter whose name contains one of these can hold a credential.
 const CREDENTIAL_WORDS: [&str; 7] = ["key", "secret", "token", "signature", "pass", "cred", "auth"];
 
+/// Each element has the marks that can open and close one quotation.
+const QUOTATION_MARKS: [&str; 6] = ["\"", "'", "`", "“”„", "‘’‚", "«»"];
+
 const SCHEMES: [(&str, Scheme); 4] =
     [("s3", Scheme::S3), ("gs", Scheme::Gcs), ("az", Scheme::Azure), ("file", Scheme::File)];
 
@@ -60,6 +63,23 @@ fn is_invisible(character: char) -> bool {
         '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}'
             | '\u{2060}'..='\u{2069}' | '\u{feff}'
     )
+}
+
+/// Returns the last character of `name` if it separates or encloses a URL in a text: a comma, a
+/// semicolon, or a quotation mark or bracket that `name` does not open.
+fn find_trailing_delimiter(name: &str) -> Option<char> {
+    let last = name.chars().next_back()?;
+    let count_matches = |characters: &str| name.matches(|c| characters.contains(c)).count();
+    let is_delimiter = match last {
+        ',' | ';' => true,
+        ')' => count_matches("(") < count_matches(")"),
+        ']' => count_matches("[") < count_matches("]"),
+        '>' => count_matches("<") < count_matches(">"),
+        _ => QUOTATION_MARKS
+            .iter()
+            .any(|marks| marks.contains(last) && count_matches(marks) % 2 == 1),
+    };
+    is_delimiter.then_some(last)
 }
 
 fn is_valid_segment(segment: &str) -> bool {
@@ -104,13 +124,20 @@ impl VolumeUrl {
         Some(Self { prefix: self.prefix[..length].to_owned(), ..self.clone() })
     }
 
-    /// Returns an error text that names the first invisible character of the prefix, if there is one.
-    pub fn describe_invisible_character(&self) -> Option<String> {
+    /// Returns an error text if the prefix has a character that was probably copied with the URL: a
+    /// trailing delimiter, or an invisible one.
+    pub fn describe_pasted_character(&self) -> Option<String> {
+        if let Some(delimiter) = find_trailing_delimiter(self.prefix.trim_end_matches('/')) {
+            return Some(format!(
+                "its URL ends with the character {delimiter} (U+{:04X}); remove it",
+                u32::from(delimiter)
+            ));
+        }
         let code_point = u32::from(self.prefix.chars().find(|c| is_invisible(*c))?);
         Some(format!("its URL contains the invisible character U+{code_point:04X}; remove it"))
     }
 
-    /// Fails if the prefix looks like a query or a file name, or has an invisible character.
+    /// Fails if the prefix looks like a query or a file name, or has a pasted character.
     /// Parsing accepts those, because a volume with such a name may exist.
     pub fn check_new_volume(&self) -> Result<(), UrlError> {
         let extension = self.prefix.trim_end_matches('/').rsplit_once('.').map(|parts| parts.1);
@@ -119,7 +146,7 @@ impl VolumeUrl {
             "its URL contains '?' or '#', but a volume URL has no query or fragment; set options \
              with variables such as AWS_REGION and AWS_ENDPOINT_URL"
                 .to_owned()
-        } else if let Some(cause) = self.describe_invisible_character() {
+        } else if let Some(cause) = self.describe_pasted_character() {
             cause
         } else if let Some(extension) = extension
             && FILE_EXTENSIONS.iter().any(|known| known.eq_ignore_ascii_case(extension))
@@ -248,6 +275,20 @@ mod tests {
         }
         for text in ["s3://b.db", "s3://b/duckdb", "s3://b/sales.db/v", "s3://b/v1.2"] {
             assert!(check(text).is_ok(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_new_volume_ends_with_no_delimiter_of_a_surrounding_text() {
+        let check =
+            |name| format!("s3://b/{name}").parse::<VolumeUrl>().unwrap().check_new_volume();
+        for name in
+            ["v\"", "v'", "v`", "v”", "v’", "v,", "v;", "v\",\n", "v/\"", "v,/", "v')", "v>"]
+        {
+            assert!(check(name).unwrap_err().0.contains("ends with the character"), "{name}");
+        }
+        for name in ["a,b", "o'neil", "acme (eu)", "v[1]", "the \"best\"", "„v“", "v,/w"] {
+            assert!(check(name).is_ok(), "{name}");
         }
     }
 

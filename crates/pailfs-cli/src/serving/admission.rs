@@ -45,8 +45,7 @@ pub fn convert_open_error(error: &anyhow::Error, arguments: &Arguments) -> Error
     let mut message = format!("{error:#}");
     if let Some(pailfs_engine::Error::VolumeNotFound) = find_engine_error(error) {
         let url = parse_url(&arguments.url).ok();
-        message
-            .extend(url.and_then(|url| Some(format!("; {}", url.describe_invisible_character()?))));
+        message.extend(url.and_then(|url| Some(format!("; {}", url.describe_pasted_character()?))));
         // SQLAlchemy strips `?writer=true` from its URL, so an intended writer can start as a reader.
         message += "; only a writer creates one: call open_writer, or end the path with \
                     ?writer=true (in a SQLAlchemy URL, %3Fwriter=true)";
