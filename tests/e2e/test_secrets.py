@@ -1,5 +1,6 @@
 """A DuckDB secret whose scope matches the volume is used, or refused by name."""
 
+import json
 from pathlib import Path
 
 import duckdb
@@ -8,6 +9,7 @@ import pytest
 import pailfs
 from e2e.daemons import run_status_listing
 from extension.attachments import get_status
+from testkit.aws_mocks import MockServer, TokenService, build_s3_error
 from testkit.store_processes import ACCESS_KEY, SECRET_KEY
 
 # Only httpfs can create an `s3` secret, but every DuckDB reads one. So these tests store an `http`
@@ -91,3 +93,66 @@ def test_secret_with_another_scope_has_no_effect(url, writer, connection, store_
     store_secret(url + "-other", "BEARER_TOKEN 'confidential',")
     assert connection.execute(f"ATTACH 'pailfs:{url}' AS db; FROM db.items").fetchall() == [(0,)]
     connection.execute(f"SET secret_directory = '{tmp_path}'")
+
+
+@pytest.fixture
+def tokens(store, url, store_secret, monkeypatch, tmp_path):
+    """A `credential_chain` secret has the session token `initial`, and the profile has another."""
+    tokens = TokenService(store.get_endpoint(), lifetime_seconds=3600)
+    monkeypatch.setitem(S3_NAMES, "config", "credential_chain")
+    monkeypatch.setitem(S3_NAMES, "bearer_token", "session_token")
+    # This parameter has no effect, so the variables select the endpoint.
+    monkeypatch.setitem(S3_NAMES, "http_proxy", "url_style")
+    store_secret(url, "BEARER_TOKEN 'initial',")
+    (tmp_path / "keys").write_text(json.dumps({"Version": 1, **tokens.issue_credentials()}))
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = cat {tmp_path}/keys\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    return tokens
+
+
+@pytest.mark.parametrize("is_valid_at_attach", [True, False])
+def test_expired_keys_of_a_credential_chain_secret_are_renewed(
+    url, connection, tokens, monkeypatch, is_valid_at_attach
+):
+    [provider_token] = tokens.expiry_by_token
+    if is_valid_at_attach:
+        tokens.expiry_by_token["initial"] = tokens.expiry_by_token[provider_token]
+    with MockServer(tokens.handle_store_request) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db; CREATE TABLE db.items (id INT)")
+        assert tokens.accepted_tokens == {"initial" if is_valid_at_attach else provider_token}
+        tokens.expiry_by_token.pop("initial", None)
+        connection.execute("INSERT INTO db.items VALUES (1); DETACH db")
+        assert provider_token in tokens.accepted_tokens
+        connection.execute(f"ATTACH 'pailfs:{url}' AS db")
+        assert connection.execute("FROM db.items").fetchall() == [(1,)]
+        connection.close()
+
+
+def test_denied_keys_of_a_credential_chain_secret_are_not_replaced(
+    url, connection, tokens, monkeypatch
+):
+    """The secret can be for a role with fewer permissions than the process has."""
+
+    def deny_initial_keys(request):
+        if request.headers["x-amz-security-token"] == "initial":
+            return build_s3_error(403, "AccessDenied")
+        return tokens.handle_store_request(request)
+
+    with MockServer(deny_initial_keys) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        with pytest.raises(duckdb.Error, match="access denied"):
+            connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db")
+    assert not tokens.accepted_tokens
+
+
+def test_error_names_an_expired_secret_that_no_provider_renews(
+    url, connection, tokens, monkeypatch, tmp_path
+):
+    (tmp_path / "config").write_text("")
+    with MockServer(tokens.handle_store_request) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        with pytest.raises(duckdb.Error, match=r"DuckDB secret have expired.*missing credentials"):
+            connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db")

@@ -85,8 +85,8 @@ impl Secret {
             return Err(format!("pailfs does not support PROVIDER {}", self.provider));
         }
         // Temporary keys from a provider expire, so the daemon must ask the provider itself.
-        let is_renewed = self.provider == "credential_chain"
-            && self.get_value("session_token").is_some()
+        let chain_token = self.get_value("session_token").filter(|_| self.provider != "config");
+        let is_renewed = chain_token.is_some()
             && self.parameters.keys().any(|name| name.starts_with(REFRESH_PREFIX));
         for (name, value) in &self.parameters {
             let name = match name.strip_prefix(REFRESH_PREFIX) {
@@ -107,6 +107,12 @@ impl Secret {
             // The variables would take precedence over the profile.
             set_variable("AWS_ACCESS_KEY_ID", None);
             set_variable("AWS_PROFILE", profile);
+        } else if let (Some(key_id), Some(secret_key), Some(token)) =
+            (key_id, secret_key, chain_token)
+            && !is_renewed
+        {
+            // Such a secret does not record its PROFILE or CHAIN, so its keys apply while they are valid.
+            set_variable("PAILFS_INITIAL_KEYS", Some(&format!("{key_id} {secret_key} {token}")));
         } else if key_id.is_some() && !is_renewed {
             set_variable("AWS_ACCESS_KEY_ID", key_id);
             set_variable("AWS_SECRET_ACCESS_KEY", secret_key);
@@ -204,6 +210,14 @@ mod tests {
         assert_eq!(
             apply_secret("credential_chain", "key_id=k secret=s expiration_epoch_ms=1"),
             r#"{"AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}"#
+        );
+    }
+
+    #[test]
+    fn temporary_keys_of_a_chain_without_refresh_leave_the_providers_in_place() {
+        assert_eq!(
+            apply_secret("credential_chain", "key_id=k secret=s session_token=t"),
+            r#"{"AWS_SESSION_TOKEN": "old", "PAILFS_INITIAL_KEYS": "k s t"}"#
         );
     }
 

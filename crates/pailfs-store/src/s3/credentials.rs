@@ -19,11 +19,12 @@ use aws_smithy_http_client::tls::{Provider, TlsContext, TrustStore};
 use aws_smithy_http_client::{Builder, Connector};
 use aws_types::os_shim_internal::Env;
 use aws_types::sdk_config::SharedHttpClient;
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::clock::SigningClock;
 use super::settings::Settings;
-use crate::remote::credential_cache::{CredentialSource, LOAD_TIMEOUT};
+use crate::remote::credential_cache::{CredentialCache, CredentialSource, LOAD_TIMEOUT};
 use crate::{Result, StoreError};
 
 /// These name the files that define the profiles.
@@ -32,9 +33,63 @@ const FILE_VARIABLES: [&str; 3] =
 /// The variables that locate the role of a container or an instance start with these.
 const MACHINE_ROLE_PREFIXES: [&str; 2] = ["AWS_CONTAINER_", "AWS_EC2_METADATA_"];
 
-pub(super) struct ProviderChain {
-    pub settings: Settings,
-    pub clock: Arc<SigningClock>,
+/// The keys that sign requests: the initial keys until they expire, and then those of the providers.
+pub(super) struct SigningKeys {
+    initial_keys: Option<Credentials>,
+    providers: ProviderChain,
+    /// Empty only while `initial_keys` are in use.
+    cache: OnceCell<CredentialCache<Credentials>>,
+}
+
+impl SigningKeys {
+    pub async fn load(settings: &Settings, clock: Arc<SigningClock>) -> Result<Self> {
+        let keys = Self {
+            initial_keys: read_initial_keys(settings),
+            providers: ProviderChain { settings: settings.clone(), clock },
+            cache: OnceCell::new(),
+        };
+        if keys.initial_keys.is_none() {
+            keys.start_providers().await?;
+        }
+        Ok(keys)
+    }
+
+    pub fn get_credentials(&self) -> Credentials {
+        let provider_keys = self.cache.get().map(CredentialCache::get_credentials);
+        provider_keys.or_else(|| self.initial_keys.clone()).expect("`load` has set one of them")
+    }
+
+    pub fn has_initial_keys_in_use(&self) -> bool {
+        !self.cache.initialized()
+    }
+
+    /// Replaces the initial keys, unless another call has.
+    pub async fn start_providers(&self) -> Result<()> {
+        let load_cache = || Box::pin(CredentialCache::load(self.providers.clone()));
+        self.cache.get_or_try_init(load_cache).await.map(drop)
+    }
+
+    /// Schedules a reload of the providers' keys. A denial does not replace the initial keys, because
+    /// the providers can have wider permissions.
+    pub fn report_rejection(&self) {
+        self.cache.get().inspect(|cache| cache.report_rejection());
+    }
+}
+
+/// Returns the temporary keys of a DuckDB secret with the provider `credential_chain`. The extension
+/// passes the key id, the secret key and the session token, separated by spaces.
+pub(super) fn read_initial_keys(settings: &Settings) -> Option<Credentials> {
+    let text =
+        std::env::var("PAILFS_INITIAL_KEYS").ok().filter(|_| !settings.is_profile_exclusive)?;
+    let (key_id, rest) = text.split_once(' ')?;
+    let (secret_key, token) = rest.split_once(' ')?;
+    Some(Credentials::new(key_id, secret_key, Some(token.into()), None, "DuckDB secret"))
+}
+
+#[derive(Clone)]
+struct ProviderChain {
+    settings: Settings,
+    clock: Arc<SigningClock>,
 }
 
 impl CredentialSource<Credentials> for ProviderChain {

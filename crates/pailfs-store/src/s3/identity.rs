@@ -4,7 +4,7 @@ use std::env;
 
 use aws_credential_types::Credentials;
 
-use super::credentials::load_variable_keys;
+use super::credentials::{load_variable_keys, read_initial_keys};
 use super::key_source::{CA_BUNDLE_VARIABLES, describe_provider_files, describe_provider_inputs};
 use super::settings::Settings;
 use crate::AccessIdentity;
@@ -33,9 +33,11 @@ pub(super) async fn resolve_identity(
     let store = (route, region, addressing.is_virtual_hosted, certificates, sends_checksum);
     let describe_source =
         || (describe_provider_files(settings), describe_provider_inputs(settings));
-    let (files, inputs) =
-        load_variable_keys(settings).await.is_none().then(describe_source).unzip();
-    if credentials.expiry().is_none() {
+    // The providers replace these keys, so both belong to the identity.
+    let initial_keys = read_initial_keys(settings);
+    let uses_providers = initial_keys.is_some() || load_variable_keys(settings).await.is_none();
+    let (files, inputs) = uses_providers.then(describe_source).unzip();
+    if credentials.expiry().is_none() && initial_keys.is_none() {
         let secret = (credentials.secret_access_key(), credentials.session_token());
         // The file of a profile's `ca_bundle` is not known before the profile is read.
         let is_static = files.is_none()
@@ -50,12 +52,14 @@ pub(super) async fn resolve_identity(
     // Each process gets other temporary keys for one role, and a daemon renews its own.
     let variables = ROLE_VARIABLES.map(env::var_os);
     let properties = ROLE_PROPERTIES.map(|name| settings.profiles.get(name));
-    let public = (store, files, variables, properties, credentials.account_id());
+    let initial_key_id = initial_keys.as_ref().map(Credentials::access_key_id);
+    let public = (store, files, variables, properties, credentials.account_id(), initial_key_id);
     let token_path = env::var_os("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE");
     let secret = (
         inputs,
         env::var_os("AWS_CONTAINER_AUTHORIZATION_TOKEN"),
         token_path.and_then(|path| std::fs::read(path).ok()),
+        initial_keys.as_ref().map(|keys| (keys.secret_access_key(), keys.session_token())),
     );
     AccessIdentity {
         public: format!("{public:?}"),

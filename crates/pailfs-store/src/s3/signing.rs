@@ -23,16 +23,17 @@ use object_store::client::{
 use parking_lot::Mutex;
 
 use super::clock::SigningClock;
-use super::credentials::ProviderChain;
+use super::credentials::SigningKeys;
 use super::endpoint::{Addressing, parse_region};
 use super::session::{Session, SessionCache, parse_credentials};
 use super::settings::Settings;
-use crate::remote::credential_cache::CredentialCache;
 use crate::remote::{classify_status, parse_element};
 use crate::{Result, StoreError, VolumeUrl};
 
-/// A request is sent again at most once for a wrong time, and once for a wrong region.
-const MAX_CORRECTIONS: usize = 2;
+/// A request is sent again at most once for each kind of [`Correction`].
+const MAX_CORRECTIONS: usize = 3;
+/// The error codes for temporary keys that have expired.
+const EXPIRY_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -49,13 +50,12 @@ pub(super) struct SigningService {
     /// `None` unless the bucket is a directory bucket.
     sessions: Option<SessionCache>,
     clock: Arc<SigningClock>,
-    credentials: CredentialCache<Credentials>,
+    credentials: SigningKeys,
 }
 
 impl SigningService {
     pub async fn new(transport: HttpClient, settings: &Settings, url: &VolumeUrl) -> Result<Self> {
         let clock = Arc::new(SigningClock::default());
-        let providers = ProviderChain { settings: settings.clone(), clock: clock.clone() };
         Ok(Self {
             transport,
             bucket_url: VolumeUrl { prefix: String::new(), ..url.clone() },
@@ -64,7 +64,7 @@ impl SigningService {
             region: Mutex::new(settings.region.clone()),
             signs_body: !settings.sends_checksum,
             sessions: settings.addressing.zone.as_ref().map(|_| SessionCache::default()),
-            credentials: CredentialCache::load(providers).await?,
+            credentials: SigningKeys::load(settings, clock.clone()).await?,
             clock,
         })
     }
@@ -137,6 +137,7 @@ impl SigningService {
         session: Option<&Session>,
     ) -> std::result::Result<(HttpResponse, Option<Correction>), HttpError> {
         let region = self.region.lock().clone();
+        let uses_initial_keys = session.is_none() && self.credentials.has_initial_keys_in_use();
         self.sign_request(&mut request, &region, session)
             .await
             .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
@@ -167,7 +168,13 @@ impl SigningService {
                 }
                 correction = bucket_region.filter(|new| *new != region).map(Correction::Region);
             }
-            "ExpiredToken" | "InvalidToken" | "TokenRefreshRequired" => report_rejection(true),
+            // MinIO deletes expired keys.
+            code if uses_initial_keys
+                && (EXPIRY_CODES.contains(&code) || code == "InvalidAccessKeyId") =>
+            {
+                correction = Some(Correction::Keys);
+            }
+            code if EXPIRY_CODES.contains(&code) => report_rejection(true),
             _ if matches!(parts.status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
                 report_rejection(false);
             }
@@ -176,8 +183,8 @@ impl SigningService {
         Ok((HttpResponse::from_parts(parts, body.into()), correction))
     }
 
-    /// Resends a request that was refused for its time or its region. The store did not apply it,
-    /// so the call is still one attempt.
+    /// Resends a request that was refused for its time, its region or its initial keys. The store did
+    /// not apply it, so the call is still one attempt.
     async fn send_with_corrections(
         &self,
         request: HttpRequest,
@@ -195,6 +202,16 @@ impl SigningService {
                 (_, Some(Correction::Region(region))) => {
                     tracing::info!(%region, "the bucket is in another region; using that one");
                     *self.region.lock() = region;
+                }
+                (_, Some(Correction::Keys)) => {
+                    self.credentials.start_providers().await.map_err(|error| {
+                        let message =
+                            format!("the keys of the DuckDB secret have expired: {error}");
+                        HttpError::new(
+                            HttpErrorKind::InvalidRequest,
+                            StoreError::Rejected(message.into()),
+                        )
+                    })?;
                 }
             }
         }
@@ -232,6 +249,8 @@ impl SigningService {
 enum Correction {
     Time(SystemTime),
     Region(Region),
+    /// The initial keys have expired.
+    Keys,
 }
 
 fn parse_date(headers: &HeaderMap) -> Option<SystemTime> {
