@@ -16,6 +16,7 @@ from extension.attachments import (
     get_status,
     kill_process,
 )
+from extension.test_group_commit import get_wal_size, wait_for_queue
 
 COMMITS = {"method": "PUT", "key_contains": "manifest"}
 INSERTS = {
@@ -94,6 +95,33 @@ def test_blocked_sync_has_an_unknown_outcome(store, attach, case, fault):
         with pytest.raises(duckdb.TransactionException, match="outcome of the commit is unknown"):
             future.result(timeout=30)
     assert fetch_row(writer, "FROM memory.main.notes") == (42,)
+
+
+def test_interrupted_commit_behind_a_blocked_one_says_that_it_is_not_saved(store, attach):
+    writer = attach("writer", writer=True).execute("CREATE TABLE items (id INTEGER)")
+    first, second = writer.cursor(), writer.cursor()
+    second.execute("BEGIN; INSERT INTO db.items VALUES (2)")
+    wal_size = get_wal_size(writer.execute("USE memory"))
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", client="writer", **COMMITS):
+        first_commit = pool.submit(first.execute, "INSERT INTO db.items VALUES (1)")
+        # The daemon gets a small commit only with its sync.
+        wait_until(lambda: get_wal_size(writer) > wal_size)
+        second_commit = pool.submit(second.execute, "COMMIT")
+        wait_for_queue(writer, 1)
+        second.interrupt()
+        with pytest.raises(duckdb.TransactionException, match=r"the transaction was not saved$"):
+            second_commit.result(timeout=60)
+    first_commit.result()
+    assert fetch_row(writer, "FROM db.items") == (1,)
+
+
+def test_conflict_of_a_commit_says_that_it_is_not_saved(attach):
+    writer = attach("writer", writer=True).execute("CREATE TABLE items (id INTEGER PRIMARY KEY)")
+    second = writer.cursor().execute("BEGIN; INSERT INTO db.items VALUES (1), (2)")
+    writer.execute("INSERT INTO items VALUES (1)")
+    with pytest.raises(duckdb.TransactionException, match=r"duplicate key.* was not saved$"):
+        second.commit()
+    assert fetch_row(writer, "FROM items") == (1,)
 
 
 @pytest.mark.parametrize("fault", ["interrupt", "daemon_kill"])

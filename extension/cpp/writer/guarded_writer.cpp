@@ -58,6 +58,16 @@ struct WriteScope {
 	string file_error;
 };
 
+constexpr const char *NOT_SAVED = "the transaction was not saved";
+
+// Returns `error`, of a commit that has been rolled back or never applied, with that outcome in its message.
+ErrorData AddNotSavedOutcome(const ErrorData &error) {
+	if (error.Type() == ExceptionType::INTERNAL || Exception::InvalidatesDatabase(error.Type())) {
+		return error;
+	}
+	return ErrorData(error.Type(), error.RawMessage() + "; " + NOT_SAVED);
+}
+
 } // namespace
 
 bool HasFailed(const Writer &writer) {
@@ -107,8 +117,9 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 			}
 		}
 	} catch (std::exception &exception) {
+		auto has_changes = duck_transaction.ChangesMade();
 		RollbackGuarded(transaction);
-		return ErrorData(exception);
+		return has_changes ? AddNotSavedOutcome(ErrorData(exception)) : ErrorData(exception);
 	}
 	return CommitGuarded(context, transaction, sigint_deferral.has_value());
 }
@@ -116,18 +127,21 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes) {
 	WriteScope scope(db.GetDatabase(), writer);
 	bool is_unknown = false;
+	// An exception, unlike a returned error, can follow a saved commit.
+	bool is_refused = false;
 	auto error = scope.RunOperation([&] {
 		auto result = WriterManager::CommitTransaction(context, transaction);
 		is_unknown = HasUnknownOutcome(result);
+		is_refused = has_changes && result.HasError();
 		return result;
 	});
 	auto has_ended = error.HasError() && has_changes && HasFailed(writer);
 	if (!has_ended && !is_unknown) {
-		return error;
+		return is_refused ? AddNotSavedOutcome(error) : error;
 	}
-	auto outcome = StringUtil::Format(
-	    "%s, and %s", is_unknown ? "the outcome of the commit is unknown" : "the transaction was not saved",
-	    has_ended ? "the writer has ended" : "the writer's next transaction sees it if it was saved");
+	auto outcome = StringUtil::Format("%s, and %s", is_unknown ? "the outcome of the commit is unknown" : NOT_SAVED,
+	                                  has_ended ? "the writer has ended"
+	                                            : "the writer's next transaction sees it if it was saved");
 	// DuckDB's CLI prints no error of a statement that Ctrl-C has interrupted.
 	if (context.IsInterrupted() && isatty(STDERR_FILENO)) {
 		std::ignore = fprintf(stderr, "pailfs: %s\n", outcome.c_str());
