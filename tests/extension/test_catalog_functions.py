@@ -72,9 +72,31 @@ def test_reader_computes_the_key_of_an_index_that_it_has_not_loaded(attach, stoc
         reader.execute("SELECT index_key({'table': 'items'}, 'missing', 1)")
 
 
-@pytest.mark.parametrize(
+INDEX_BUILDS = pytest.mark.parametrize(
     "statement", ["CREATE INDEX by_id ON items (id)", "ALTER TABLE items ADD PRIMARY KEY (id)"]
 )
+
+
+@INDEX_BUILDS
+def test_query_progress_follows_an_index_build(start_python, tmp_path, statement):
+    """Python runs the handler between DuckDB's tasks. The timer counts only CPU time."""
+    process = start_python(f"""
+        import signal
+        from extension.attachments import attach_volume
+        writer = attach_volume(url, {str(tmp_path)!r}, writer=True, config={{"threads": 1}})
+        writer.execute("CREATE TABLE items AS SELECT hash(range) AS id FROM range(3_000_000)")
+        writer.execute("SET enable_progress_bar_print = false; SET progress_bar_time = 0")
+        percentages = set()
+        signal.signal(signal.SIGPROF, lambda *_: percentages.add(round(writer.query_progress())))
+        signal.setitimer(signal.ITIMER_PROF, 0.001, 0.001)
+        writer.execute({statement!r})
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        print(sum(0 < percentage < 100 for percentage in percentages))
+    """)
+    assert int(process.read_line()) >= 3
+
+
+@INDEX_BUILDS
 def test_index_build_reports_its_progress(attach, capfd, statement):
     """With one thread, DuckDB updates the progress after every 50 chunks, and prints it."""
     writer = attach("writer", writer=True, config={"threads": 1}).execute("""

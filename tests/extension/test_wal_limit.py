@@ -1,5 +1,6 @@
 """No transaction of the writer lets the WAL exceed its limit, and a cancelled one saves nothing."""
 
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -235,6 +236,38 @@ def test_chain_of_overlapping_transactions_keeps_the_limit(sql_writer):
     for index in range(COMMIT_COUNT):
         connections[index % 2].execute("ROLLBACK; BEGIN; FROM notes").fetchall()
         commit_within_limit(sql_writer, commit_count=1)
+
+
+def test_write_transaction_of_short_statements_is_not_cancelled_as_idle(attach, sql_writer):
+    """Only a measured stall of 5 s, or the end of the grace period, permits a cancellation."""
+    start_times = [time.monotonic()]
+    connection = open_connection(sql_writer, "BEGIN; UPDATE items SET id = -1 WHERE id = 5")
+    expected_min_id = -1
+    with ThreadPoolExecutor() as pool:
+        updates = pool.submit(open_connection, sql_writer, f"{UPDATE};" * COMMIT_COUNT)
+        try:
+            deadline = time.monotonic() + 13
+            while time.monotonic() < deadline:
+                start_times.append(time.monotonic())
+                has_finished = updates.done()
+                fetch_row(connection, "SELECT sleep_ms(100)")
+                assert not has_finished
+            start_times.append(time.monotonic())
+            connection.commit()
+        except duckdb.Error as error:
+            times = [*start_times, time.monotonic()]
+            # An idle period lies between the start of one call and the end of the next.
+            max_gap = max(end - start for start, end in zip(times, times[2:], strict=False))
+            if max_gap < 5 and times[-1] - times[0] < 30:
+                raise
+            assert re.search(CANCELLED, str(error))
+            expected_min_id = 0
+        finally:
+            connection.close()
+        updates.result()
+    wait_for_writer(reader := attach("reader"), sql_writer)
+    query = "SELECT min(value), (SELECT min(id) FROM items) FROM counters"
+    assert fetch_row(reader, query) == (COMMIT_COUNT, expected_min_id)
 
 
 def test_old_write_transaction_can_commit_while_another_commit_waits(attach, sql_writer):
