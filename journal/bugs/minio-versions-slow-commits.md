@@ -18,3 +18,6 @@ needs `s3:DeleteObjectVersion`, and fails under Object Lock. A manifest under a 
 **Remedy.** `docs/stores.md` says to exclude the volume from versioning.
 
 **Test.** `test_commits_accumulate_no_versions_of_one_key_on_minio` is the expected failure. It counts the versions, and measures no time.
+
+**No regression.** The tester's script passed at one commit and failed at a later one. It compares times after as many commits as fit into 80 s, so its verdict depends on the machine's
+load. For 600 commits on versioned MinIO, release `c98c3b9c` and commit `b8f5cf99` both sent about 1,985 requests, and stored 603 versions of the manifest, of 3.8 MB.
