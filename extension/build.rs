@@ -9,6 +9,7 @@ fn main() {
     cxx_build::bridges(bridges).include("cpp").std("c++17").compile("pailfs-bridge");
     println!("cargo::rerun-if-changed=src");
     println!("cargo::rerun-if-changed=cpp/host.hpp");
+    println!("cargo::rerun-if-changed=cpp/adapter/close_host.hpp");
     println!("cargo::rerun-if-changed=cpp/reuse/reuse_host.hpp");
     println!("cargo::rerun-if-changed=cpp/reuse/worker_host.hpp");
     println!("cargo::rerun-if-changed=cpp/tuning/read_ahead_host.hpp");

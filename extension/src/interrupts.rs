@@ -10,7 +10,9 @@
 
 #![expect(unsafe_code, reason = "signal handlers and Python's C API have no safe interface")]
 
+use std::cell::OnceCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
@@ -47,6 +49,20 @@ static IS_DEFERRING: AtomicBool = AtomicBool::new(false);
 static HAS_DEFERRED_SIGINT: AtomicBool = AtomicBool::new(false);
 /// The process that has a [`ResultDeferral`] in the upper half, and its number in the lower. Else 0.
 static RESULT_DEFERRAL_ID: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static CANCELLATION_FLAG: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
+}
+
+/// Lets another thread end this thread's blocked calls, by setting `flag`.
+pub(crate) fn set_cancellation_flag(flag: Arc<AtomicBool>) {
+    CANCELLATION_FLAG.with(|cell| drop(cell.set(flag)));
+}
+
+fn is_cancellation_flag_set() -> bool {
+    // A host's thread-local destructor can make a call.
+    CANCELLATION_FLAG.try_with(|cell| cell.get().is_some_and(|flag| flag.load(SeqCst))) == Ok(true)
+}
 
 /// Keeps SIGINTs from Python until it is dropped. Has no effect outside the main thread.
 pub(crate) struct SigintDeferral;
@@ -142,7 +158,10 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     if blocked_for < MIN_BLOCKED_DURATION {
         return Ok(());
     }
-    if IsQueryInterrupted() || (is_main_thread() && has_unhandled_sigint(blocked_for)) {
+    if IsQueryInterrupted()
+        || is_cancellation_flag_set()
+        || (is_main_thread() && has_unhandled_sigint(blocked_for))
+    {
         if is_main_thread() {
             // The error states the commit's outcome, so no `KeyboardInterrupt` may replace it.
             HAS_DEFERRED_SIGINT.store(false, SeqCst);

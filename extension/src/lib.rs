@@ -2,6 +2,7 @@
 
 mod bridge;
 mod changes;
+mod closes;
 mod commits;
 mod content_keys;
 mod embedded_binary;

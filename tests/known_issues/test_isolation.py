@@ -1,11 +1,8 @@
 """Queries, readers and volumes that affect an unrelated one."""
 
-from concurrent.futures import wait
-
 import duckdb
 import pytest
 
-import pailfs
 from e2e.peer_support import PEER_OPTION
 from e2e.support import wait_until
 from extension.attachments import CREATE_KEYS, KEY_COUNT, fetch_row, get_status
@@ -45,24 +42,6 @@ def test_timeout_ends_the_wait_for_a_block_that_another_query_reads(store, attac
             with pytest.raises(duckdb.Error, match=r"execution.time"):
                 second_lookup.result()
     first_lookup.result()
-
-
-def test_blocked_close_of_a_writer_does_not_delay_that_of_another(store, attach, pool, tmp_path):
-    """DuckDB closes `other` before `db`."""
-    url = store.get_url("healthy")
-    writer = attach("writer", url=url, writer=True).execute(f"""
-        ATTACH 'pailfs:{store.get_url("blocked")}?cache_directory={tmp_path}/other&writer' AS other;
-        CREATE TABLE db.items (id INT); CREATE TABLE other.items (id INT)
-    """)
-    assert pailfs.status(url)["leases"]
-    with store.add_rule("pause", method="PUT", key_contains="blocked/manifest") as rule:
-        close = pool.submit(writer.close)
-        rule.wait_until_triggered()
-        wait([close], timeout=3)
-        has_lease = bool(pailfs.status(url)["leases"])
-    close.result()
-    wait_until(lambda: not pailfs.status(url)["leases"])
-    report_symptom_if(has_lease, "the healthy writer has waited for the blocked close")
 
 
 def test_fenced_default_database_does_not_fail_a_method_call_on_another_volume(

@@ -1,6 +1,7 @@
 // All of the extension's state in one DuckDB instance.
 #pragma once
 
+#include "adapter/parallel_close.hpp"
 #include "common/instance_state.hpp"
 #include "pailfs-extension/src/equality/bridge.rs.h"
 #include "tuning/stored_indexes.hpp"
@@ -13,6 +14,7 @@ struct ExtensionState : InstanceState {
 	}
 
 	StoredIndexes stored_indexes;
+	const std::shared_ptr<WriterList> writers = std::make_shared<WriterList>();
 	rust::Box<BuildCredit> build_credit = create_build_credit();
 	// The attachment with `main_database=true`, which is every connection's default. Guarded by `lock`.
 	Identifier main_database;

@@ -1,6 +1,7 @@
 #include "adapter/writer_catalog.hpp"
 
 #include "adapter/connection_state.hpp"
+#include "adapter/extension_state.hpp"
 #include "adapter/process_exit.hpp"
 #include "adapter/unused_volumes.hpp"
 #include "adapter/verifier_pool.hpp"
@@ -43,10 +44,14 @@ WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url
                              const AttachOptions &options)
     : ReplayCatalog(database), writer(std::move(writer_p)),
       registration(database.GetDatabase(), writer->get_directory(CreateCheckpointVerifier(database, options))),
-      path(std::move(path)), url(std::move(url)) {
+      path(std::move(path)), url(std::move(url)),
+      instance_writers(ExtensionState::Get(database.GetDatabase()).writers) {
 }
 
 WriterCatalog::~WriterCatalog() {
+	// For a close without a checkpoint.
+	instance_writers->CloseWriters(*this, [] {});
+	instance_writers->RemoveWriter(*this);
 	// A recovery that has failed never reaches FinalizeLoad.
 	if (ReplayManager::GetReplayedDatabase().get() == &GetAttached()) {
 		ReplayManager::ClearReplay();
@@ -74,6 +79,7 @@ void WriterCatalog::FinalizeLoad(optional_ptr<ClientContext> context) {
 	}
 	MakeRowGroupLoadsRestartable(GetAttached());
 	StopThreadsAtExit();
+	instance_writers->AddWriter(*this);
 }
 
 unique_ptr<LogicalOperator> WriterCatalog::BindCreateIndex(Binder &binder, CreateStatement &statement,
@@ -170,6 +176,10 @@ void WriterCatalog::OnDetach(ClientContext &context) {
 	EndResultsOfClosedConnections(GetAttached(), context);
 	// The caller has one reference, and this call another.
 	is_close_deferred = GetAttached().shared_from_this().use_count() > 2;
+}
+
+void WriterCatalog::BeginClose(const std::function<void()> &run_checkpoint) {
+	instance_writers->CloseWriters(*this, run_checkpoint);
 }
 
 bool WriterCatalog::ShouldSkipLastCheckpoint() const {

@@ -1,6 +1,7 @@
 // A writer's catalog: an ordinary DuckDB database on the extension's file system.
 #pragma once
 
+#include "adapter/parallel_close.hpp"
 #include "common/volume_files.hpp"
 #include "replay/replay_catalog.hpp"
 #include "tuning/checkpoint_merges.hpp"
@@ -40,6 +41,7 @@ public:
 	string GetDBPath() override;
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 	~WriterCatalog() override;
+	void BeginClose(const std::function<void()> &run_checkpoint) override;
 	bool ShouldSkipLastCheckpoint() const override;
 
 	rust::Box<Writer> writer;
@@ -52,6 +54,7 @@ private:
 
 	string path;
 	string url;
+	const std::shared_ptr<WriterList> instance_writers;
 	// Whether a transaction had a reference at the DETACH. The close is then a part of that transaction's end, whose
 	// COMMIT would wait for the last checkpoint, and raise its error.
 	atomic<bool> is_close_deferred {false};

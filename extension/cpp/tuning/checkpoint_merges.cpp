@@ -2,6 +2,7 @@
 
 #include "common/tables.hpp"
 #include "duckdb/main/settings.hpp"
+#include "duckdb/storage/checkpoint_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table_io_manager.hpp"
 #include "private_members.hpp"
@@ -67,6 +68,12 @@ MergePlan PlanMerges(DataTable &table, const RowGroupList &row_groups) {
 	return plan;
 }
 
+// Returns null unless this is a writer's last checkpoint.
+ClosingCatalog *FindClosingCatalog(AttachedDatabase &database, const CheckpointOptions &options) {
+	auto is_close = options.wal_action == CheckpointWALAction::DELETE_WAL;
+	return is_close ? dynamic_cast<ClosingCatalog *>(&database.GetCatalog()) : nullptr;
+}
+
 void SetRowGroupSize(DataTable &table, idx_t row_group_size) {
 	auto &collection = *table.GetRowGroupCollection();
 	if (collection.GetRowGroupSize() != row_group_size) {
@@ -79,20 +86,33 @@ void SetRowGroupSize(DataTable &table, idx_t row_group_size) {
 } // namespace
 
 void MergeLimitExtension::OnCheckpointStart(AttachedDatabase &database, CheckpointOptions options) {
+	if (auto closing_catalog = FindClosingCatalog(database, options)) {
+		// The caller has the vacuum lock, so a nested `StorageManager::CreateCheckpoint` would not vacuum.
+		closing_catalog->BeginClose([&] {
+			if (PrepareCheckpoint(database, options)) {
+				auto &blocks = database.GetStorageManager().GetBlockManager();
+				SingleFileCheckpointWriter(QueryContext(), database, blocks, options).CreateCheckpoint();
+			}
+		});
+	}
+	PrepareCheckpoint(database, options);
+}
+
+bool MergeLimitExtension::PrepareCheckpoint(AttachedDatabase &database, const CheckpointOptions &options) const {
 	auto &storage = database.GetStorageManager().Cast<SingleFileStorageManager>();
 	auto is_close = options.wal_action == CheckpointWALAction::DELETE_WAL;
-	auto closing_catalog = is_close ? dynamic_cast<ClosingCatalog *>(&database.GetCatalog()) : nullptr;
+	auto closing_catalog = FindClosingCatalog(database, options);
 	if (closing_catalog && closing_catalog->ShouldSkipLastCheckpoint()) {
 		// DuckDB then takes the WAL for empty, and leaves it in place.
 		storage.SetWALSize(0);
 	}
 	if (storage.GetWALSize() == 0 && options.action != CheckpointAction::ALWAYS_CHECKPOINT &&
 	    !DBConfig::Get(database).options.force_checkpoint) {
-		return;
+		return false;
 	}
 	// DuckDB's own call can throw, and then skips OnCheckpointEnd. After a success of this one, it has no such failure.
 	if (!(storage.*GetIndexBinding())(!is_close, false)) {
-		return;
+		return false;
 	}
 	CheckpointPrefetch prefetch(database);
 	vector<pair<reference<DataTable>, idx_t>> row_group_sizes;
@@ -110,6 +130,7 @@ void MergeLimitExtension::OnCheckpointStart(AttachedDatabase &database, Checkpoi
 	for (auto &[table, row_group_size] : row_group_sizes) {
 		SetRowGroupSize(table, row_group_size);
 	}
+	return true;
 }
 
 void MergeLimitExtension::OnCheckpointEnd(AttachedDatabase &database, CheckpointOptions options) {

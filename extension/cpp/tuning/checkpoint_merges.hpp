@@ -13,6 +13,9 @@ namespace pailfs {
 // A base class of a writer's catalog.
 struct ClosingCatalog {
 	virtual ~ClosingCatalog() = default;
+	// Precedes the last checkpoint. Can call `run_checkpoint` on any thread, and must then make the next method return
+	// true.
+	virtual void BeginClose(const std::function<void()> &run_checkpoint) = 0;
 	// Whether the close must omit its checkpoint. Every commit is saved without it.
 	virtual bool ShouldSkipLastCheckpoint() const = 0;
 };
@@ -29,6 +32,9 @@ public:
 	void OnCheckpointEnd(AttachedDatabase &database, CheckpointOptions options) override;
 
 private:
+	// Returns whether DuckDB writes the checkpoint.
+	bool PrepareCheckpoint(AttachedDatabase &database, const CheckpointOptions &options) const;
+
 	const TablePreparation prepare_table;
 };
 

@@ -13,6 +13,7 @@ pub mod commit;
 mod confirmation;
 mod idle_results;
 mod merge_plan;
+mod parallel_close;
 mod registry;
 mod rewritten_blocks;
 mod verified_files;
@@ -33,6 +34,7 @@ pub use self::idle_results::{
     should_cancel_idle_results,
 };
 pub use self::merge_plan::{MergePlan, RowCounts, plan_merges};
+pub use self::parallel_close::close_in_parallel;
 use self::registry::Registration;
 pub use self::rewritten_blocks::RewrittenBlocks;
 pub use self::verified_files::{OpenReplica, VerifiedFiles};
@@ -153,6 +155,11 @@ impl Writer {
         // The new WAL has no checkpoint marker, so the other file is ignored from this rename on.
         self.rename_file(RECOVERY_WAL_SUFFIX, WAL_SUFFIX)?;
         self.remove_file(CHECKPOINT_WAL_SUFFIX).map(drop)
+    }
+
+    /// Closes the writer before it is dropped. Every later call fails.
+    pub fn close_session(&self) {
+        self.registration.close_writer();
     }
 
     /// Returns the file name of the database.

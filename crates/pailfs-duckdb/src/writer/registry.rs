@@ -231,6 +231,13 @@ fn log_last_writer(key: VolumeKey, writer: Option<WriterIdentity>) {
 
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.close_writer();
+    }
+}
+
+impl Registration {
+    /// Closes the writer. A second call has no effect.
+    pub fn close_writer(&self) {
         // Every commit has been synced. After a failure, the next writer recovers from the WAL.
         let was_owner = self.session.call_daemon::<()>(&Request::CloseWriter).is_ok();
         // The confirmation thread can hold the last reference, and DETACH must wait for the daemon.
