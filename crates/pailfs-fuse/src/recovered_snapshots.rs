@@ -8,6 +8,8 @@
 //!   snapshot's files never change.
 //! - If DuckDB rejects them or is not installed, they are shown as they are stored, and
 //!   `replay_guard` refuses the replay. Any other error decides nothing, and fails the lookup.
+//! - They are also shown as stored if an outage delays a recovery that only DuckDB 1.x needs, and
+//!   the mount has had no such client. See journal/bugs/applied-wals-of-a-reader-mount.md.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -28,6 +30,7 @@ use crate::wal_recovery::SKIPPED_CHECKPOINT_MESSAGE;
 use crate::{Mount, OverlayAction, OverlayRequest, Role};
 
 const RELEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Holds the checkpointed database, or `None` if the stored files are shown.
 type Decision = Arc<OnceCell<Option<Arc<OverlayFile>>>>;
@@ -110,7 +113,7 @@ impl Mount {
         snapshot: &Arc<SnapshotDirectory>,
         database: &str,
     ) -> FuseResult<Option<Arc<OverlayFile>>> {
-        let (mut is_needed, mut writer_alias) = (false, String::new());
+        let (mut is_needed, mut has_hazard, mut writer_alias) = (false, false, String::new());
         let database_file = Handle::Snapshot(snapshot.namespace.files[database], snapshot.clone());
         for suffix in [WAL_SUFFIX, CHECKPOINT_WAL_SUFFIX] {
             let Some(record) = snapshot.namespace.files.get(&format!("{database}{suffix}")) else {
@@ -128,6 +131,7 @@ impl Mount {
                     return Ok(None);
                 };
                 is_needed = true;
+                has_hazard |= hazard.is_some();
                 if writer_alias.is_empty() {
                     writer_alias = inspector.writer_alias;
                 }
@@ -137,7 +141,25 @@ impl Mount {
             return Ok(None);
         }
         let recovery = self.recover_snapshot(snapshot, database, writer_alias);
-        let result = self.snapshot_links.run_recovery(snapshots, snapshot.version, recovery).await;
+        // Its checkpoint reads whole columns, whose blocks no client need have cached.
+        let is_dispensable = || {
+            !has_hazard
+                && !self.read_handles.has_seen_duckdb_1()
+                && snapshots.get_reader().has_outage()
+        };
+        let wait_until_dispensable = async {
+            while !is_dispensable() {
+                tokio::time::sleep(OUTAGE_CHECK_INTERVAL).await;
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            () = wait_until_dispensable => {
+                tracing::warn!(database, "a WAL is not applied, because the store is unreachable");
+                Ok(None)
+            }
+            result = self.snapshot_links.run_recovery(snapshots, snapshot.version, recovery) => result,
+        };
         result.map_err(|cause| {
             self.report_refusal(format!("the mount cannot apply the WAL of {database:?}: {cause}"));
             Errno::EIO.into()

@@ -12,6 +12,7 @@
 //!   that is every WAL with a commit.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fuser::{Errno, FileHandle};
 use pailfs_duckdb::database_file::{HEADER_BYTES, is_readable_by_duckdb_1};
@@ -45,9 +46,9 @@ struct ReadHandle {
     unopened_wals: Vec<FileId>,
 }
 
-/// Ordered by the time of the open.
+/// Ordered by the time of the open. The flag is set by the mount's first magic read.
 #[derive(Default)]
-pub(crate) struct ReadHandles(Mutex<BTreeMap<u64, ReadHandle>>);
+pub(crate) struct ReadHandles(Mutex<BTreeMap<u64, ReadHandle>>, AtomicBool);
 
 impl ReadHandles {
     pub fn record_release(&self, number: FileHandle) {
@@ -56,6 +57,12 @@ impl ReadHandles {
 
     pub fn record_magic_read(&self, number: FileHandle) {
         self.0.lock().entry(number.0).and_modify(|handle| handle.has_magic_read = true);
+        self.1.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether any client since the mount's start may have run DuckDB 1.x.
+    pub fn has_seen_duckdb_1(&self) -> bool {
+        self.1.load(Ordering::Relaxed)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -7,6 +7,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -15,8 +16,12 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::{Client, FileRecord, ScanId, SnapshotDirectory, WritableFile};
 
-/// A file's changes move to the local disk after this many bytes, and back if that fails.
+/// A file's changes move to the local disk when they raise [`TOTAL_MEMORY_BYTES`] above this, and
+/// back if the disk fails.
 const MAX_MEMORY_BYTES: usize = 64 << 20;
+
+/// The sum of [`Extents::memory_bytes`] in this process. A reader mount has a file for each version.
+static TOTAL_MEMORY_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Returns an unnamed file that needs no disk.
 pub fn create_memory_file() -> io::Result<File> {
@@ -52,7 +57,8 @@ impl BaseFile {
 struct Extents {
     /// A sparse file that has each written range at its own offset.
     local_file: File,
-    written_bytes: usize,
+    /// The bytes that have been written, or `None` after an attempt to move them to the disk.
+    memory_bytes: Option<usize>,
     size: u64,
     /// The bytes of the base from this offset on have been truncated.
     base_size: u64,
@@ -60,7 +66,24 @@ struct Extents {
     written_ranges: BTreeMap<u64, u64>,
 }
 
+impl Drop for Extents {
+    fn drop(&mut self) {
+        self.release_memory_budget();
+    }
+}
+
 impl Extents {
+    /// Counts a write of `byte_count` bytes, and returns whether the file must now move to the disk.
+    fn reserve_memory_budget(&mut self, byte_count: usize) -> bool {
+        let Some(memory_bytes) = &mut self.memory_bytes else { return false };
+        *memory_bytes += byte_count;
+        TOTAL_MEMORY_BYTES.fetch_add(byte_count, Ordering::Relaxed) + byte_count > MAX_MEMORY_BYTES
+    }
+
+    fn release_memory_budget(&mut self) {
+        TOTAL_MEMORY_BYTES.fetch_sub(self.memory_bytes.take().unwrap_or(0), Ordering::Relaxed);
+    }
+
     /// Returns the written ranges that overlap or touch `range`.
     fn find_written_ranges(&self, range: &Range<u64>) -> Vec<Range<u64>> {
         let candidates = self.written_ranges.range(..=range.end).rev();
@@ -150,9 +173,8 @@ impl OverlayFile {
             extents.local_file.write_all_at(data, offset)?;
         }
         extents.insert_range(offset..offset + data.len() as u64);
-        let was_small = extents.written_bytes <= MAX_MEMORY_BYTES;
-        extents.written_bytes += data.len();
-        if was_small && extents.written_bytes > MAX_MEMORY_BYTES {
+        if extents.reserve_memory_budget(data.len()) {
+            extents.release_memory_budget();
             let target =
                 restore_private_directory(&self.local_directory).and_then(tempfile::tempfile_in);
             if let Err(error) = target.and_then(|target| extents.move_ranges(target)) {
@@ -212,7 +234,7 @@ impl Overlay {
             local_directory: self.local_directory.clone(),
             extents: Mutex::new(Extents {
                 local_file: create_memory_file()?,
-                written_bytes: 0,
+                memory_bytes: Some(0),
                 size,
                 base_size: size,
                 written_ranges: BTreeMap::new(),
