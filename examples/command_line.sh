@@ -16,20 +16,24 @@ remove_mounts() {
 trap remove_mounts EXIT
 
 pailfs mount "$url" writer --writer
-duckdb writer/latest/shipments.duckdb "
+# Another file name would add a second database to an existing volume.
+paths=(writer/latest/*.{duckdb,ddb,db} shipments.duckdb)
+export DATABASE=${paths[0]##*/}
+duckdb "writer/latest/$DATABASE" "
     CREATE TABLE IF NOT EXISTS shipments (destination TEXT, weight DOUBLE);
     INSERT INTO shipments VALUES ('Lyon', 1.5);"
 
 pailfs mount "$url" reader
-duckdb -bail -csv -noheader <<'SQL'
+name=${DATABASE//\'/\'\'}
+duckdb -bail -csv -noheader <<SQL
 SET storage_block_prefetch = 'ALWAYS_PREFETCH';
-ATTACH OR REPLACE 'reader/latest/shipments.duckdb' AS db (READ_ONLY);
+ATTACH OR REPLACE 'reader/latest/$name' AS db (READ_ONLY);
 SELECT 'first snapshot', count(*) FROM db.shipments;
 
-.shell duckdb writer/latest/shipments.duckdb "INSERT INTO shipments VALUES ('Oslo', 4.0)"
+.shell duckdb writer/latest/"\$DATABASE" "INSERT INTO shipments VALUES ('Oslo', 4.0)"
 SELECT 'same snapshot', count(*) FROM db.shipments;
 
--- `latest` usually trails the writer by a second. `refresh` polls the bucket first.
-ATTACH OR REPLACE 'reader/refresh/shipments.duckdb' AS db (READ_ONLY);
+-- latest/ usually trails the writer by a second. refresh/ polls the bucket first.
+ATTACH OR REPLACE 'reader/refresh/$name' AS db (READ_ONLY);
 SELECT 'next snapshot', count(*) FROM db.shipments;
 SQL

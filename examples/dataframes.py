@@ -12,7 +12,7 @@ import pailfs
 url = sys.argv[1]
 batch = polars.DataFrame({"destination": ["Lyon", "Oslo", "Lyon"], "weight": [1.5, 4.0, 2.5]})
 
-with pailfs.open_writer(url, database="shipments.duckdb") as writer:
+with pailfs.open_writer(url) as writer:
     writer.execute("CREATE TABLE IF NOT EXISTS shipments (destination TEXT, weight DOUBLE)")
     writer.execute("INSERT INTO shipments FROM batch")  # DuckDB resolves the Python variable.
     version = writer.version

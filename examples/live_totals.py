@@ -12,8 +12,9 @@ import pailfs
 
 def count_shipments(reader: pailfs.Reader, min_version: int) -> tuple[int, int]:
     """Returns the version of a snapshot, and its number of shipments."""
-    with reader.cursor(min_version=min_version) as cursor:
-        [(shipment_count,)] = cursor.execute("SELECT count(*) FROM shipments").fetchall()
+    # Unlike a cursor's `execute`, this repeats the query if the daemon is killed.
+    with reader.execute("SELECT count(*) FROM shipments", min_version=min_version) as cursor:
+        [(shipment_count,)] = cursor.fetchall()
         return cursor.version, shipment_count
 
 
