@@ -10,7 +10,9 @@ The likely reason is that the statement starts after DuckDB's check, and then ho
 **Fix:** the instance knows the connections of its waits, and interrupts those until they have ended before it closes them. The thread that
 executes the statement registers it, so a signal handler can still close the reader while the main thread waits.
 
-**Not covered:** a cursor whose own SQL calls `pailfs_wait_for_change`.
+**Second fix:** that omitted a cursor whose own SQL calls `pailfs_wait_for_change`, and any other long statement. Every call of a cursor or a writer now registers itself.
+`close` ignores the calls of its own thread, inside which a signal handler runs. With random delays of up to 1 ms, 5 of 60 closes had blocked, and none did afterwards.
+A relation's fetch is not registered, and blocked none of 60 closes before or after.
 
 **Test:** `test_close_interrupts_a_wait_before_closing_its_connection` in `tests/extension/test_change_waits.py`. A test of the race itself, with 80 delays,
 failed in only 2 of 8 runs without the fix. A loop with random delays blocked in both of its runs before the fix, and in none of 222 closes after it.

@@ -44,7 +44,7 @@ def wait_for_change(instance: Instance, after_version: int, timeout: float) -> C
     """Waits on a new connection of `instance`, which holds no snapshot."""
     parameters = [instance.catalog, after_version, timeout]
     with instance.connect()[0] as connection:
-        execute = partial(instance.execute_wait, connection, _STATEMENT, parameters)
+        execute = partial(instance.run_call, connection, connection.execute, _STATEMENT, parameters)
         try:
             # Only the main thread runs signal handlers.
             if threading.current_thread() is threading.main_thread():

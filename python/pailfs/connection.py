@@ -74,7 +74,9 @@ class Connection(_ConnectionBase):
         """
         call = partial(getattr(self.duckdb_connection, name), *args, **kwargs)
         try:
-            result = eval(_CALL_CODE, caller.f_globals, _FrameLocals(caller, call))
+            result = self._instance.run_call(
+                self._connection, eval, _CALL_CODE, caller.f_globals, _FrameLocals(caller, call)
+            )
         except duckdb.Error as error:
             self._instance.raise_error(error)
         return self if result is self._connection else result

@@ -42,7 +42,8 @@ class Instance:
         self._is_closed = self._should_close_when_unused = False
         self._connection_ids = itertools.count()
         self._finalizers: dict[int, weakref.finalize[[], Any]] = {}
-        self._waiting_connections: set[duckdb.DuckDBPyConnection] = set()
+        # The connection and the thread of each running `run_call`.
+        self._running_calls: list[tuple[duckdb.DuckDBPyConnection, int]] = []
         with ExitStack() as cleanup:
             self.root = cleanup.enter_context(create_root(options))
             register_for_fork(self)
@@ -75,20 +76,22 @@ class Instance:
             self._finalizers[connection_id] = release
         return connection, release
 
-    def execute_wait(
-        self, connection: duckdb.DuckDBPyConnection, statement: str, parameters: object
-    ) -> None:
-        """Executes a `statement` that holds the lock of `connection` until it is interrupted.
+    def run_call(
+        self, connection: duckdb.DuckDBPyConnection, function: Callable[..., Any], *args: Any
+    ) -> Any:
+        """Calls `function`, which can hold the lock of `connection` until it is interrupted.
 
-        A `connection.close()` that starts with the statement would wait for that lock.
+        A `connection.close()` that starts with the call would wait for that lock. The call is
+        recorded before the check, so `close` either finds it or makes it fail.
         """
-        with self._lock:
-            self._check_open()
-            self._waiting_connections.add(connection)
+        call = (connection, threading.get_ident())
         try:
-            connection.execute(statement, parameters)
+            self._running_calls.append(call)
+            self._check_open()
+            return function(*args)
         finally:
-            self._waiting_connections.discard(connection)
+            with suppress(ValueError):  # Ctrl-C has preceded the `append`.
+                self._running_calls.remove(call)
 
     def _check_open(self) -> None:
         if self._is_closed:
@@ -153,7 +156,7 @@ class Instance:
         with self._lock:
             self._is_closed = True
         with self._close_lock:
-            _close_connections(self._list_connections(), self._waiting_connections)
+            _close_connections(self._list_connections(), self._running_calls)
             self._cleanup.close()
 
     def list_resources(self) -> list[duckdb.DuckDBPyConnection]:
@@ -178,14 +181,18 @@ class Instance:
 
 def _close_connections(
     connections: list[duckdb.DuckDBPyConnection],
-    waiting_connections: set[duckdb.DuckDBPyConnection],
+    running_calls: list[tuple[duckdb.DuckDBPyConnection, int]],
 ) -> None:
     """DuckDB refuses to close a connection during a call, so this interrupts it until that ends."""
     deadline = time.monotonic() + _CLOSE_TIMEOUT_SECONDS
     while connections:
         try:
-            if connections[-1] in waiting_connections:
-                raise duckdb.ResourceInUseException("a wait for a change is still running")
+            # A signal handler runs inside a call of its own thread, which cannot end meanwhile.
+            if any(
+                connection is connections[-1] and thread_id != threading.get_ident()
+                for connection, thread_id in running_calls.copy()
+            ):
+                raise duckdb.ResourceInUseException("a call of another thread is still running")
             connections[-1].close()
             connections.pop()
         except duckdb.ResourceInUseException:

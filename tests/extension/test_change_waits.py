@@ -107,8 +107,9 @@ def test_close_ends_a_wait(writer, open_reader, pool):
             call()
 
 
+@pytest.mark.parametrize("is_own_query", [False, True])
 def test_close_interrupts_a_wait_before_closing_its_connection(
-    writer, open_reader, pool, monkeypatch
+    writer, open_reader, pool, monkeypatch, is_own_query
 ):
     """DuckDB's `close` usually refuses a connection with a wait, but can block until that ends."""
     reader, refusals, stock_close = open_reader(), [], duckdb.DuckDBPyConnection.close
@@ -120,11 +121,16 @@ def test_close_interrupts_a_wait_before_closing_its_connection(
             refusals.append(error)
             raise
 
-    wait = pool.submit(reader.wait_for_change, writer.version, None)
+    if is_own_query:
+        query = "FROM pailfs_wait_for_change(current_database(), ?, NULL)"
+        wait = pool.submit(reader.cursor().execute, query, [writer.version])
+    else:
+        wait = pool.submit(reader.wait_for_change, writer.version, None)
     wait_for_waiters(reader)
     monkeypatch.setattr(duckdb.DuckDBPyConnection, "close", record_refusal)
     reader.close()
-    assert isinstance(wait.exception(60), duckdb.ConnectionException)
+    expected_type = duckdb.InterruptException if is_own_query else duckdb.ConnectionException
+    assert isinstance(wait.exception(60), expected_type)
     assert not refusals
 
 
