@@ -21,6 +21,8 @@ use crate::commands::extension_path::find_extension;
 pub const SCRIPT: &str = include_str!("recovery.py");
 const PYTHON_VARIABLE: &str = "PAILFS_PYTHON";
 pub const KEY_VARIABLE: &str = "PAILFS_ENCRYPTION_KEY";
+/// The JSON with which the socket of a recovery answers a request for its status.
+pub const RECOVERY_SOCKET_STATUS: &str = "null";
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What every recovery of one mount uses.
@@ -94,7 +96,7 @@ impl Recovery {
                 Box::pin(std::future::ready(Ok(directory.clone())))
             })),
             is_writer_borrowed: true,
-            render_status: Box::new(|_, _| "null".to_owned()),
+            render_status: Box::new(|_, _| RECOVERY_SOCKET_STATUS.to_owned()),
         });
         let listener = tokio::spawn(server.clone().accept_connections(listener));
         let output = command.output().await;

@@ -5,7 +5,7 @@ use std::path::{Path, absolute};
 
 use anyhow::{Context, Result, bail, ensure};
 use pailfs_duckdb::file_names::is_wal_of;
-use tempfile::TempPath;
+use pailfs_vfs::transfer::stage_file;
 
 /// Fails unless the sorted `names` are those of one database and its WALs.
 pub fn check_single_database(names: &[String]) -> Result<()> {
@@ -20,7 +20,9 @@ pub fn check_single_database(names: &[String]) -> Result<()> {
 /// Moves `database`, which must be the only file in `directory`, to `path`.
 pub fn move_database(directory: &Path, database: &str, path: &Path) -> Result<()> {
     ensure!(directory.read_dir()?.count() == 1, "{database:?} is not a DuckDB database file");
-    let persisted = TempPath::try_from_path(directory.join(database))?.persist_noclobber(path);
+    let parent = absolute(path)?.parent().unwrap_or(directory).to_owned();
+    let staged = stage_file(&directory.join(database), &parent);
+    let persisted = staged.and_then(|staged| Ok(staged.persist_noclobber(path)?));
     persisted.with_context(|| format!("cannot create {path:?}"))?;
-    Ok(File::open(absolute(path)?.parent().unwrap_or(directory))?.sync_all()?)
+    Ok(File::open(parent)?.sync_all()?)
 }

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use super::transfer_arguments::SourceArguments;
 use crate::exported_wals::apply_wal;
 use crate::local_path::create_path_parser;
+use crate::mount_table::list_own_mountpoints;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::run_with_snapshot;
 use crate::single_file::{check_single_database, move_database};
@@ -96,7 +97,14 @@ fn prepare_single_file(destination: &Path) -> Result<PathBuf> {
     Ok(parent.to_owned())
 }
 
+/// A pailfs mount has no subdirectories, so an export into one works in the temporary directory.
 fn create_work_directory(parent: &Path) -> Result<TempDir> {
+    let resolved_parent = parent.canonicalize().unwrap_or_default();
+    let mountpoints = list_own_mountpoints().unwrap_or_default();
+    let parent = match mountpoints.iter().any(|path| resolved_parent.starts_with(path)) {
+        true => &std::env::temp_dir(),
+        false => parent,
+    };
     let create = |()| tempfile::Builder::new().prefix(".pailfs-export-").tempdir_in(parent);
     let directory = std::fs::create_dir_all(parent).and_then(create);
     directory.with_context(|| format!("cannot create a file in {parent:?}"))

@@ -17,6 +17,7 @@ use crate::connection::{connect_backend, create_volume, parse_url};
 use crate::local_path::resolve_path;
 use crate::mount_table::list_own_mountpoints;
 use crate::output::{format_json, print_text};
+use crate::recovery::RECOVERY_SOCKET_STATUS;
 use crate::socket_table::{DAEMON_ID_SEPARATOR, list_own_sockets};
 use crate::status::{BucketStatus, MountStatus, write_row};
 
@@ -81,6 +82,8 @@ fn request_daemon_statuses(socket_names: Vec<String>) -> Vec<ListingEntry> {
     for name in socket_names {
         let result = failure.clone().map_or_else(|| request_status(&name, MOUNT_TIMEOUT), Err);
         match &result {
+            // A mount serves its recovery's child process on this socket, and is listed itself.
+            Ok(status) if status == RECOVERY_SOCKET_STATUS => continue,
             // The daemon has exited since the listing.
             Err(error) if error.kind == ErrorKind::Disconnected => continue,
             Err(error) if error.kind == ErrorKind::DaemonFailed => failure = Some(error.clone()),

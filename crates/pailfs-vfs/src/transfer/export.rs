@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -60,11 +60,33 @@ pub async fn export_and_delete_logs(
 pub fn move_files(source_directory: &Path, output_directory: &Path) -> TransferResult<()> {
     let plan_rename = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
-        Ok((TempPath::try_from_path(entry.path())?, output_directory.join(entry.file_name())))
+        Ok((stage_file(&entry.path(), output_directory)?, output_directory.join(entry.file_name())))
     };
     let renames =
         source_directory.read_dir().and_then(|entries| entries.map(plan_rename).collect());
-    rename_files(renames.map_err(describe_io_error("list", source_directory))?, output_directory)
+    rename_files(
+        renames.map_err(describe_io_error("write to", output_directory))?,
+        output_directory,
+    )
+}
+
+/// Returns the file `source`, or a durable copy of it, at a path that can be renamed into
+/// `output_directory`.
+pub fn stage_file(source: &Path, output_directory: &Path) -> io::Result<TempPath> {
+    let source_device = source.parent().unwrap_or(source).metadata()?.dev();
+    let source = TempPath::try_from_path(source)?;
+    if source_device == output_directory.metadata()?.dev() {
+        return Ok(source);
+    }
+    let (mut file, path) = create_temporary_file(output_directory)?;
+    io::copy(&mut File::open(&source)?, &mut file)?;
+    file.sync_all().map(|()| path)
+}
+
+fn create_temporary_file(directory: &Path) -> io::Result<(File, TempPath)> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(TEMPORARY_PREFIX).permissions(Permissions::from_mode(0o666));
+    Ok(builder.tempfile_in(directory)?.into_parts())
 }
 
 async fn write_files(
@@ -85,12 +107,8 @@ async fn write_files(
     let mut renames = Vec::new();
     for (name, record) in files {
         let path = output_directory.join(name);
-        let (file, temporary_path) = tempfile::Builder::new()
-            .prefix(TEMPORARY_PREFIX)
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(output_directory)
-            .map_err(describe_io_error("create a file in", output_directory))?
-            .into_parts();
+        let (file, temporary_path) = create_temporary_file(output_directory)
+            .map_err(describe_io_error("create a file in", output_directory))?;
         let file = OutputFile::new(file, &temporary_path, record.size);
         let file = file.map_err(describe_io_error("write", &path))?;
         write_content(snapshot, record, Arc::new(file), &path, remaining_chunks, progress).await?;

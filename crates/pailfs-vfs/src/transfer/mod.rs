@@ -29,7 +29,7 @@ use std::path::{Path, PathBuf};
 pub use branch::{BranchPublication, create_branch};
 pub use copy::{CopyRecord, CopySource};
 pub use database_name::KeptName;
-pub use export::{check_name_unused, export_and_delete_logs, export_files, move_files};
+pub use export::{check_name_unused, export_and_delete_logs, export_files, move_files, stage_file};
 pub use follow::{FollowOptions, Follower, FollowerState, FollowerStatus};
 pub use import::ImportSource;
 pub use promotion::{PromotionReport, build_promotion_options, promote_replica};

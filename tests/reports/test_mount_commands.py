@@ -1,0 +1,51 @@
+"""`export` and `status` beside a writer mount."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from e2e.commands import list_names, run_expecting_error, run_successfully
+from e2e.conftest import network_namespace  # noqa: F401
+from e2e.daemons import run_status_listing
+from e2e.support import count_rows, wait_until
+from reports.sql_client import DATABASE_NAME
+from reports.test_mount_recovery import python_wrapper  # noqa: F401
+
+
+@pytest.mark.parametrize("name", ["", "copy.duckdb"], ids=["directory", "single_file"])
+def test_database_with_a_wal_is_exported_into_a_mount(
+    store, url, open_writer, open_reader, start_mount, tmp_path, monkeypatch, name
+):
+    (tmp_path / "work").mkdir()
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "work"))
+    open_writer().execute("CREATE TABLE items AS SELECT 1 AS id")
+    target_url = store.get_url("target")
+    target = start_mount("target", writer=True, url=target_url)
+    run_successfully("export", url, target.latest / name)
+    assert "already exists" in run_expecting_error("export", url, target.latest / name)
+    assert list_names(target.latest) == {name or "pailfs.duckdb"}
+    assert list_names(tmp_path / "work") == set()
+    target.kill()
+    assert count_rows(open_reader(target_url)) == 1
+
+
+@pytest.mark.usefixtures("network_namespace")
+def test_status_omits_the_socket_of_a_recovery(start_mount, start_client, python_wrapper, tmp_path):  # noqa: F811
+    writer = start_client().open_database(
+        start_mount("old", writer=True, accepts_duckdb_faults=True).latest
+    )
+    writer.run_query("CREATE TABLE items AS SELECT 1 AS id")
+    writer.terminate_abruptly()
+    started_path, resume_path = tmp_path / "started", tmp_path / "resume"
+    python_wrapper(f"touch '{started_path}'; until [ -e '{resume_path}' ]; do sleep 0.1; done")
+    mount = start_mount("new", writer=True, accepts_duckdb_faults=False)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit((mount.latest / DATABASE_NAME).stat)
+        try:
+            wait_until(started_path.exists)
+            listing = json.loads(run_status_listing("--json"))
+        finally:
+            resume_path.touch()
+    assert str(mount.mountpoint) in listing
+    assert [name for name in listing if name.startswith("@")] == []
