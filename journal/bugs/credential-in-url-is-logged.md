@@ -8,8 +8,10 @@
 
 **Fix.** The one URL parser refuses a parameter whose name suggests a credential, after `?`, `&`, `;` or `#`. It cannot refuse every query, since earlier releases created volumes with such prefixes.
 
-**Limit.** A URL that is given to the `pailfs` command, also by functions such as `pailfs.status`, is in that process's arguments until it refuses it.
+**Second fix.** Functions such as `pailfs.status` put the URL into the arguments of the `pailfs` command. They now first send a URL with `@`, `?`, `&`, `;` or `#` to the same parser, on the standard input of a hidden command.
+
+**Limit.** A URL that a user gives to the `pailfs` command is in its arguments until it refuses it. No fix is possible: the kernel shows them before the program's first instruction.
 
 **Cost.** A volume whose prefix has such a parameter must be moved.
 
-**Test.** `rejects_a_credential_without_quoting_it` in `crates/pailfs-url`, and `test_credential_in_a_url_is_refused_before_a_daemon_starts`.
+**Test.** `rejects_a_credential_without_quoting_it` in `crates/pailfs-url`, `test_credential_in_a_url_is_refused_before_a_daemon_starts` and `test_credential_in_a_url_is_no_argument_of_a_command`.

@@ -1,6 +1,7 @@
 """The commands `snapshot create`, `restore`, `history` and `status`, as functions."""
 
 import json
+import re
 import subprocess
 from datetime import datetime, timedelta
 from typing import Any
@@ -9,17 +10,24 @@ from .errors import MountError
 from .extension import get_binary_path
 from .options import format_time
 
+_URL_WITH_PARAMETERS_PATTERN = re.compile("://.*[@?&;#]", re.DOTALL)
+
 
 def run_command(*options: str, operands: list[str]) -> str:
     """Returns the standard output of `pailfs`, or raises `MountError` with its message."""
+    # Every user can read a process's arguments, so a URL with a credential must not become one.
+    for operand in filter(_URL_WITH_PARAMETERS_PATTERN.search, map(str, operands)):
+        _run_binary(["check-url"], operand)
+    return _run_binary([*options, "--", *operands], "")
+
+
+def _run_binary(arguments: list[str], input_text: str) -> str:
     result = subprocess.run(
-        [get_binary_path(), *options, "--", *operands],
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-        text=True,
+        [get_binary_path(), *arguments], input=input_text, capture_output=True, text=True
     )
     if result.returncode != 0:
-        raise MountError(result.stderr.strip().removeprefix("error: "))
+        message = result.stderr.strip().removeprefix("error: ")
+        raise MountError(message.replace("pass --fence-writer", "pass fence_writer=True"))
     return result.stdout
 
 

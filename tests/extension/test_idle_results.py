@@ -50,7 +50,8 @@ def check_cancellation(result, cause):
     """The rows before the error have no gap, and the connection stays usable."""
     assert result.sql("FROM small").columns == ["id"]
     ids = []
-    with pytest.raises(duckdb.Error, match=f"this result was cancelled .* because {cause}"):
+    pattern = f"pailfs: snapshot expired: this result was cancelled .* because {cause}"
+    with pytest.raises(duckdb.Error, match=pattern):
         ids.extend(row[0] for row in iter(result.fetchone, None))
     assert ids == list(range(1, len(ids) + 1))
     assert fetch_row(result, "SELECT count(*) FROM small") == (SMALL_COUNT,)

@@ -107,6 +107,9 @@ enum Command {
     /// Serve volumes on Unix sockets; the extension runs this command
     #[command(hide = true)]
     Serve(serve::Arguments),
+    /// Fail unless the standard input is a volume URL; the Python package runs this command
+    #[command(hide = true)]
+    CheckUrl,
     /// Stop or kill the clients of a paused or dead mount; a writer mount runs this command
     #[command(hide = true, name = pailfs_fuse::SUPERVISOR_COMMAND)]
     SuperviseClients,
@@ -135,6 +138,9 @@ fn start_command(command: Command) -> LocalBoxFuture<'static, anyhow::Result<Exi
         Command::Restore(arguments) => Box::pin(restore::run_restore(arguments)),
         Command::Repair(arguments) => Box::pin(repair::run_repair(arguments)),
         Command::Serve(arguments) => Box::pin(serve::run_serve(arguments)),
+        Command::CheckUrl => {
+            Box::pin(async { connection::parse_url(&io::read_to_string(io::stdin())?).map(drop) })
+        }
         Command::SuperviseClients => Box::pin(async move { mount::supervise_clients() }),
         Command::ExtensionPath => Box::pin(async move { extension_path::print_extension_path() }),
         Command::InstallExtension(arguments) => {
@@ -157,7 +163,7 @@ fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
     }
     let thread_count = match command {
         // `serve` starts more once it has become the daemon.
-        Command::SuperviseClients | Command::Serve(_) => 1,
+        Command::CheckUrl | Command::SuperviseClients | Command::Serve(_) => 1,
         _ => runtime::count_worker_threads()?,
     };
     runtime::start_runtime(thread_count)?.block_on(async { start_command(command).await })

@@ -64,6 +64,27 @@ impl DaemonAddress {
     }
 }
 
+/// Reports an argument that `pailfs serve` has rejected as the option of `ATTACH` that it came from.
+fn convert_usage_error(error: Error) -> Error {
+    let message = error.message.trim_start_matches("error: ");
+    let is_usage_error = ["invalid value ", "unexpected argument "];
+    if error.kind != ErrorKind::DaemonFailed
+        || !is_usage_error.iter().any(|prefix| message.starts_with(prefix))
+    {
+        return error;
+    }
+    let options = [
+        ("'--at <TIME>': ", "at"),
+        ("'--at-version <VERSION>': ", "at_version"),
+        ("'--snapshot <NAME>': ", "snapshot"),
+    ];
+    let (option, cause) = options
+        .into_iter()
+        .find_map(|(flag, option)| Some((option, message.split_once(flag)?.1)))
+        .unwrap_or(("mount_options", message));
+    Error::new(ErrorKind::InvalidArgument, format!("{option}: {cause}"))
+}
+
 /// How a daemon opens a volume.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DaemonRole {
@@ -160,10 +181,11 @@ impl DaemonCommand {
                 {
                     attempt_count += 1
                 }
-                result => break result?,
+                result => break result.map_err(convert_usage_error)?,
             }
         };
         *session.membership.lock() = membership;
+        session.url.get_or_init(|| self.url.clone());
         Ok(session)
     }
 

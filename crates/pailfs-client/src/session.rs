@@ -48,6 +48,8 @@ pub struct Session {
     check_interrupt: InterruptCheck,
     /// Of a writer, until the session is closed.
     pub(crate) membership: Mutex<Option<GroupMembership>>,
+    /// The volume, which a [`ErrorKind::Fenced`] error names.
+    pub(crate) url: OnceLock<String>,
 }
 
 fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {
@@ -78,6 +80,7 @@ impl Session {
             failure: OnceLock::new(),
             check_interrupt,
             membership: Mutex::default(),
+            url: OnceLock::new(),
         }))
     }
 
@@ -109,7 +112,7 @@ impl Session {
     /// Ends the session, unless it has ended. Returns its first failure, which all later calls
     /// return too.
     pub fn record_failure(&self, error: Error) -> Error {
-        let failure = self.failure.get_or_init(|| error).clone();
+        let failure = self.failure.get_or_init(|| self.append_url(error)).clone();
         // A fenced daemon can publish nothing, and reports its state until the session is closed.
         if failure.kind != ErrorKind::Fenced {
             self.disconnect();
@@ -194,8 +197,18 @@ impl Session {
             ErrorKind::Disconnected => {
                 select_error(request, error.clone(), self.record_connection_error(error))
             }
-            _ => error,
+            _ => self.append_url(error),
         })
+    }
+
+    /// Names the volume in an error that reports a fence, since a process can have many writers.
+    fn append_url(&self, mut error: Error) -> Error {
+        if let (ErrorKind::Fenced, Some(url)) = (error.kind, self.url.get())
+            && !error.message.contains(url)
+        {
+            error.message += &format!(" ({url})");
+        }
+        error
     }
 
     /// Ends the session with `error`, unless the daemon has reported why it has failed.

@@ -129,6 +129,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	auto option_count = options.options.size();
 	auto parsed = TakeOptions(*context.db, info.path, options);
 	CheckAttachPermissions(*context.db, *parsed);
+	CheckOptionNames(options.options);
 	// A snapshot's name or an age can select another version later.
 	auto is_defined_by_path = options.options.size() == option_count && !parsed->has_fixed_version();
 	ApplyMatchingSecret(context, *parsed);

@@ -6,6 +6,19 @@
 
 namespace pailfs {
 
+void CheckOptionNames(const unordered_map<string, Value> &options) {
+	try {
+		auto copy = options;
+		StorageOptions().Initialize(copy);
+	} catch (BinderException &error) {
+		auto message = ErrorData(error).RawMessage();
+		if (!StringUtil::StartsWith(message, "Unrecognized option")) {
+			throw;
+		}
+		throw IOException("pailfs: invalid argument: %s", message);
+	}
+}
+
 void CheckStorageOptions(DatabaseInstance &instance, unordered_map<string, Value> options) {
 	CheckWalLimitSetting(instance);
 	StorageOptions storage;

@@ -164,8 +164,8 @@ void DestroyExecutionStates(ClientContext &context) {
 
 ErrorData CreateCancellationError(const string &cause) {
 	return ErrorData(TransactionException(
-	    "pailfs: this result was cancelled before it was fetched to its end, because %s; run the query again and "
-	    "fetch it without a pause, or run it between BEGIN and COMMIT",
+	    "pailfs: snapshot expired: this result was cancelled before it was fetched to its end, because %s; run the "
+	    "query again and fetch it without a pause, or run it between BEGIN and COMMIT",
 	    cause));
 }
 

@@ -39,7 +39,10 @@ impl Display for VolumeStatus {
         write_row(
             output,
             "space",
-            format_args!("{live} live, {stored} stored, of which {retired} await deletion"),
+            format_args!(
+                "{live} live, {stored} stored, of which {retired} await deletion (compressed, and \
+                 without the latest commits)"
+            ),
         )
     }
 }
