@@ -26,3 +26,5 @@ no `Rollback` throws. Three designs were read and rejected:
 - `is_connected` makes `Commit` send a statement, but also sends every other statement to a remote catalog.
 
 **Test:** `test_only_the_commit_of_aborted_changes_of_a_volume_fails`.
+
+`tests/known_issues/test_cpp_api.py` has the expected failure, with both methods inlined by hand.

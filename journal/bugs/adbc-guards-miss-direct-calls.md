@@ -15,3 +15,6 @@ other bytes match in one build of 10,000; a search of all code would match in on
 
 **Test:** `tests/clients/test_adbc_direct_calls.py`. It binds those calls directly in a copy of the Python package's library, and removes their slots.
 A library from a real link with `-Bsymbolic`, with the driver at `-O2`, passed the 44 tests of `tests/clients/test_adbc.py` once.
+
+`tests/known_issues/test_adbc.py` has the expected failure, under `PR_SET_MDWE`. Refusing ADBC there was not built: it would end every such client,
+to prevent faults that the same driver has on a local file.

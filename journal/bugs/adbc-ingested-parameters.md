@@ -52,3 +52,5 @@ columns, and its first batch has one row, as the driver requires. An intended in
 `execute("DELETE ... ?", [day])` followed by the ingestion of one row, which sends the same calls.
 
 **Tests.** `tests/clients/test_adbc.py`, whose tests of a refusal now check that the query runs and the ingested table stays.
+
+`tests/known_issues/test_adbc.py` has the expected failure of the open case.

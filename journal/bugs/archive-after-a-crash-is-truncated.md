@@ -30,3 +30,5 @@ has been copied. Refusing the open that follows such a `stat` would also refuse 
 **Tests.** `test_archive_after_a_crash_has_every_commit`, `test_archive_without_a_listing_has_every_commit` and `test_size_in_an_outage_is_that_of_the_later_open` in
 `tests/reports/test_mount_clients.py`; `test_archive_beside_an_idle_fork_has_every_commit` and `test_attach_after_a_stat_recovers_the_database_of_an_idle_fork` there too;
 `test_stat_skips_only_the_database_whose_recovery_has_failed` in `tests/reports/test_mount_recovery.py`.
+
+`test_size_after_a_failed_recovery_is_that_of_the_next_open` is the expected failure.

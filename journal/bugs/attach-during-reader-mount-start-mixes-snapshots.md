@@ -22,3 +22,5 @@ lasts until the handle's release. Outside the PID namespace, where nothing was c
 
 **Tests.** `test_reader_cannot_reuse_the_header_of_another_checkpoint` in `tests/reports/test_mount_sharing.py`,
 `test_open_through_an_unresolved_link_never_mixes_snapshots`, and `test_attach_that_precedes_its_mount_finds_no_later_wal` in `tests/reports/test_mount_releases.py`.
+
+`test_attach_outside_the_pid_namespace_finds_no_later_wal` is the expected failure.

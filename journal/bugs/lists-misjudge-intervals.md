@@ -43,6 +43,9 @@ The key of an `ARRAY` is a list, for which a histogram has a bin of other values
 **Indexes:** each process computes their keys with DuckDB's functions. A corrected query no longer matches such an index, so only
 uniqueness is wrong. `CREATE UNIQUE INDEX` with such a call is refused, unless its intervals are normalized.
 
-**Open:** a unique index that is already stored keeps its keys. An aggregate with `EXPORT_STATE` keeps DuckDB's state.
+**Open:** a unique index that is already stored keeps its keys. An aggregate with `EXPORT_STATE` keeps DuckDB's state. Of 14 affected calls, only the
+quantiles and `approx_top_k` can export one. Neither can be corrected. Every other program computes that index's keys with DuckDB's function, and would miss corrected
+ones. An exported state is a stored value that any DuckDB can finalize. A refusal would make the imported table unwritable. `tests/known_issues/test_stored_values.py` has
+both expected failures.
 
 **Test:** `tests/extension/test_interval_functions.py`.

@@ -35,3 +35,5 @@ would cover those, but any mount namespace with a copy of that mount also keeps 
 **Tests.** `test_wal_is_not_reported_as_absent_after_the_next_reader_mount`,
 `test_wal_of_a_dead_reader_mount_is_not_reported_as_absent`, `test_wal_of_a_detached_reader_mount_is_not_reported_as_absent` and
 `test_wal_of_an_ending_reader_mount_is_not_reported_as_absent` in `tests/reports/test_mount_clients.py`.
+
+`test_wal_is_not_reported_as_absent_below_a_read_only_mountpoint` is the expected failure. Refusing such a mountpoint would end each mount on a container's read-only root.

@@ -18,3 +18,5 @@ That is the behavior of DuckDB's Python client. Without the extension, on a loca
 **Cost.** Such a statement starts a thread, if Python's main thread runs it.
 
 **Test.** The last three tests of `tests/extension/test_early_commits.py`. The tester's program had no such error in 410 interrupts.
+
+`test_ctrl_c_during_a_fetch_says_that_the_rows_are_saved` is the expected failure of the limit.

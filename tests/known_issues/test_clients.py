@@ -21,3 +21,22 @@ def test_to_sql_in_a_transaction_makes_one_commit(url, install_config):  # noqa:
         writer.commit()
         commit_count = fetch_row(writer, query)[0] - first_version
     report_symptom_if(commit_count >= 10, f"10 rows have made {commit_count} commits")
+
+
+def test_ctrl_c_during_a_fetch_says_that_the_rows_are_saved(start_python):
+    """The conversion of a UUID runs Python code, which sends the signal."""
+    process = start_python("""
+        import signal, uuid
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        writer = pailfs.open_writer(url).execute("CREATE TABLE items (id UUID)")
+        uuid.UUID.__init__ = lambda *_, **__: signal.raise_signal(signal.SIGINT)
+        try:
+            writer.sql("INSERT INTO items VALUES (uuid()) RETURNING id").fetchall()
+            print("returned")
+        except KeyboardInterrupt as error:
+            print(repr(error))
+        print(count_rows(writer))
+    """)
+    outcome = process.read_line()
+    assert process.read_line() == "1"
+    report_symptom_if(outcome == "KeyboardInterrupt()", "the error omits that the row is saved")

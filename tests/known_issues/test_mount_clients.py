@@ -1,17 +1,19 @@
 """Clients that escape the guards of a default mount, or that it cannot serve."""
 
+import errno
 import os
 import subprocess
 
 import pytest
 
+from e2e.commands import run_successfully
 from e2e.support import wait_until
 from extension.attachments import fetch_row
 from extension.clients import BASE_CONFIG
 from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
-from reports.sql_client import QueryError
+from reports.sql_client import DATABASE_NAME, QueryError
+from reports.test_mount_recovery import python_wrapper  # noqa: F401
 from reports.test_mount_supervision import forked_client, freeze_mount, is_stopped  # noqa: F401
-from testkit.mount import run_pailfs
 
 pytestmark = KNOWN_ISSUE
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="umount and unshare require root")
@@ -70,9 +72,58 @@ def test_failed_attach_with_mmap_keeps_the_file_size(mount, start_stock_writer):
     check_result(path.stat().st_size, expected=size, symptom=256 << 30)
 
 
-def test_database_with_a_wal_is_exported_into_a_mount(attach, url, start_mount, tmp_path):
-    attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 1 AS id")
-    target = start_mount("target", writer=True, url=f"file://{tmp_path}/target_volume")
-    result = run_pailfs("export", url, target.latest)
-    report_symptom_if("cannot create a file in" in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
+def test_size_after_a_failed_recovery_is_that_of_the_next_open(
+    python_wrapper,  # noqa: F811
+    start_mount,
+    start_client,
+):
+    """An archiver copies as many bytes as its `stat` has reported."""
+    old_mount = start_mount("old", writer=True, accepts_duckdb_faults=True)
+    writer = start_client().open_database(old_mount.latest)
+    writer.run_query("CREATE TABLE items AS SELECT 1 AS id")
+    writer.terminate_abruptly()
+    python_wrapper("exit 1")
+    path = start_mount("new", writer=True, accepts_duckdb_faults=False).latest / DATABASE_NAME
+    size = path.stat().st_size
+    python_wrapper()
+    content = path.read_bytes()
+    report_symptom_if(size < len(content), f"an archive has {size} of {len(content)} bytes")
+
+
+@requires_root
+def test_wal_is_not_reported_as_absent_below_a_read_only_mountpoint(
+    start_stock_writer, start_mount, cleanup, tmp_path
+):
+    """The open file stands for an `ATTACH` that is loading the catalog."""
+    start_stock_writer().run_query("CREATE TABLE items AS SELECT 1 AS id")
+    parent = tmp_path / "read_only"
+    (parent / "reader").mkdir(parents=True)
+    (parent / "reader.log").symlink_to(tmp_path / "reader.log")
+    subprocess.run(["mount", "--bind", "--read-only", parent, parent], check=True)
+    cleanup.callback(subprocess.run, ["umount", "--lazy", parent], check=True)
+    options = {"accepts_duckdb_faults": False, "cache_directory": tmp_path / "cache"}
+    reader_mount = start_mount("read_only/reader", **options)
+    path = (reader_mount.latest / DATABASE_NAME).resolve(strict=True)
+    with path.open("rb"):
+        reader_mount.kill()
+        run_successfully("unmount", reader_mount.mountpoint)
+        with pytest.raises((FileNotFoundError, NotADirectoryError)) as error:
+            path.with_name(f"{DATABASE_NAME}.wal").read_bytes()
+    report_symptom_if(error.type is FileNotFoundError, "DuckDB would take the WAL for absent")
+
+
+@requires_root
+def test_attach_outside_the_pid_namespace_finds_no_later_wal(start_stock_writer, start_mount):
+    """An `ATTACH` with `TYPE duckdb` that precedes its mount opens both files through the link."""
+    writer = start_stock_writer()
+    writer.run_query("CREATE TABLE items AS SELECT 1 AS id")
+    reader_mount = start_mount("reader", accepts_duckdb_faults=False, is_pid_isolated=True)
+    link = reader_mount.mountpoint / "refresh"
+    with (link / DATABASE_NAME).open("rb"):
+        writer.run_query("CHECKPOINT; INSERT INTO items VALUES (2)")
+        try:
+            (link / f"{DATABASE_NAME}.wal").open("rb").close()
+        except OSError as error:
+            assert error.errno in (errno.EIO, errno.EPERM)
+        else:
+            report_symptom_if(True, "the client has opened the WAL of a later checkpoint")
