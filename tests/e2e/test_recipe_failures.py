@@ -1,0 +1,53 @@
+"""The recipes of docs/backup.md lose no row if a step fails or is repeated."""
+
+import sys
+
+import pytest
+
+import pailfs
+from e2e.commands import run_program, run_successfully
+from e2e.test_documentation import PAGES, SHELL
+from e2e.test_erasure import URL, read_recipe
+
+QUERY = "SELECT destination FROM shipments ORDER BY ALL"
+
+
+@pytest.fixture
+def shipments_writer(store, open_writer):
+    store.s3.create_bucket(Bucket="bucket")
+    statement = "CREATE TABLE shipments AS SELECT unnest(['Lyon', 'Oslo', 'Oslo']) AS destination"
+    return open_writer(URL, database="shipments.duckdb").execute(statement)
+
+
+def read_destinations():
+    with pailfs.open_reader(URL) as reader:
+        return [destination for (destination,) in reader.execute(QUERY).fetchall()]
+
+
+def test_return_of_deleted_rows_keeps_later_rows_and_can_be_repeated(shipments_writer):
+    [source] = [source for _, source in PAGES["backup.md"] if "old.shipments" in source]
+    source = source.replace("at=now", f"at_version={shipments_writer.version}")
+    shipments_writer.execute(
+        "DELETE FROM shipments; INSERT INTO shipments VALUES ('Turin')"
+    ).close()
+    for _ in range(2):
+        run_program(sys.executable, "-c", source)
+        assert read_destinations() == ["Lyon", "Oslo", "Oslo", "Turin"]
+
+
+def test_erasure_keeps_the_volume_if_its_rewrite_has_failed(shipments_writer):
+    shipments_writer.close()
+    python_source, shell_source = read_recipe()
+    with pytest.raises(AssertionError, match="absent"):
+        run_program(sys.executable, "-c", python_source.replace("TO clean", "TO absent"))
+    run_program(*SHELL, f"set +e\n{shell_source}")
+    assert read_destinations() == ["Oslo", "Oslo"]
+
+
+def test_erasure_can_be_repeated_after_the_deletion_of_the_volume(shipments_writer):
+    shipments_writer.close()
+    python_source, shell_source = read_recipe()
+    run_program(sys.executable, "-c", python_source)
+    run_successfully("delete", URL, "--yes")
+    run_program(*SHELL, shell_source)
+    assert read_destinations() == ["Oslo", "Oslo"]
