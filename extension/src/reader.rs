@@ -1,5 +1,8 @@
 //! The calls between a reader's C++ and its [`Follower`].
 
+mod bridge;
+
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,8 +22,9 @@ static FOLLOWERS: Mutex<Vec<Weak<Follower>>> = Mutex::new(Vec::new());
 /// Bounds the wait for a lock that a thread of the parent process held at a fork.
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The flag is true for a named snapshot or a restore point, whose staleness has no known bound.
-pub(crate) struct Reader(Arc<Follower>, bool);
+/// The first flag is true for a named snapshot or a restore point, whose staleness has no known
+/// bound. The second is set once a request has failed in a way that can need a new reader.
+pub(crate) struct Reader(Arc<Follower>, bool, AtomicBool);
 pub(crate) struct Pin(reader::Pin);
 pub(crate) struct Hold(reader::Hold);
 pub(crate) struct WarmUp<'a>(&'a dyn Fn() -> bool);
@@ -32,7 +36,12 @@ pub(crate) fn connect_reader(options: &Options) -> Result<Box<Reader>> {
         followers.retain(|follower| follower.strong_count() > 0);
         followers.push(Arc::downgrade(&follower));
     }
-    Ok(Box::new(Reader(follower, options.0.has_fixed_version())))
+    Ok(Box::new(Reader(follower, options.0.has_fixed_version(), AtomicBool::new(false))))
+}
+
+/// A request can fail before the background thread does.
+fn has_reader_failed(reader: &Reader) -> bool {
+    reader.2.load(Ordering::Relaxed) || reader.0.has_failed()
 }
 
 /// Returns once no background thread runs DuckDB's code, whose statics an exit destroys.
@@ -85,7 +94,9 @@ impl Reader {
             return Err(Error::new(ErrorKind::StaleSnapshot, message));
         }
         let requirements = Requirements { min_version, max_staleness };
-        contain_panic(|| Ok(Box::new(Pin(self.0.pin_newest(requirements)?))))
+        contain_panic(|| Ok(Box::new(Pin(self.0.pin_newest(requirements)?)))).inspect_err(|error| {
+            self.2.fetch_or(reader::can_need_new_reader(error), Ordering::Relaxed);
+        })
     }
 
     pub fn hold_version(&self, version: u64) -> Result<Box<Hold>> {

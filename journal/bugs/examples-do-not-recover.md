@@ -10,5 +10,7 @@
 | `node/reader.mjs` | It exited when its mount was killed | It opens a new instance |
 | `live_totals.py` | A cursor's query is not repeated if the daemon dies during it; this follows from the code | `Reader.execute` |
 | `dashboard.py` | None | |
+| The manual's erasure | After a failed rewrite, its commands verified the empty new volume, and deleted the old one | They need a snapshot that the rewrite creates last |
+| The manual's undo for one table | It discarded all later rows | `EXCEPT ALL`, which can be repeated |
 
-**Tests.** `tests/e2e/test_examples.py`.
+**Tests.** `tests/e2e/test_examples.py` and `test_recipe_failures.py`.

@@ -38,6 +38,8 @@ class Reader:
             max_staleness: Overrides the reader's `max_staleness` for this call.
         """
         limit = self._max_staleness if max_staleness is None else _check_staleness(max_staleness)
+        if not hasattr(min_version, "__float__"):
+            raise TypeError(f"min_version must be an integer, not {min_version!r}")
         return self._source.open_cursor(math.ceil(min(max(min_version, 0), _MAX_VERSION)), limit)
 
     def execute(
@@ -151,6 +153,8 @@ def open_reader(
         idle_timeout: Seconds without a request after which the reader stops advancing.
     """
     limit = math.inf if max_staleness is None else _check_staleness(max_staleness)
+    if not hasattr(idle_timeout, "__float__"):
+        raise TypeError(f"idle_timeout must be a number of seconds, not {idle_timeout!r}")
     if not idle_timeout > 0:
         raise ValueError(f"idle_timeout must be a positive number of seconds, not {idle_timeout}")
     options = Options(
@@ -176,6 +180,8 @@ def open_reader(
 
 
 def _check_staleness(max_staleness: float) -> float:
+    if not hasattr(max_staleness, "__float__"):
+        raise TypeError(f"max_staleness must be a number of seconds or None, not {max_staleness!r}")
     if not max_staleness >= 0:
         raise ValueError(f"max_staleness must be at least 0 seconds, not {max_staleness}")
     return max_staleness

@@ -4,6 +4,7 @@ import duckdb
 import pytest
 
 import pailfs
+from e2e.commands import run_successfully
 from extension.attachments import fetch_row
 from extension.clients import BASE_CONFIG
 from extension.test_host_statements import install_config  # noqa: F401
@@ -47,6 +48,19 @@ def test_replace_drops_the_options_of_the_old_statement(url, writer, connection,
     assert fetch_row(connection, "SELECT count(*) FROM db.items") == (2,)
     with pytest.raises(duckdb.InvalidInputException, match="read-only"):
         connection.execute("DELETE FROM db.items")
+
+
+def test_replace_reopens_only_a_failed_reader(url, writer, open_writer, connection):
+    statement = f"ATTACH OR REPLACE 'pailfs:{url}' AS db"
+    get_oid = "SELECT database_oid FROM duckdb_databases() WHERE database_name = 'db'"
+    first_oid = fetch_row(connection.execute(statement), get_oid)
+    assert fetch_row(connection.execute(statement), get_oid) == first_oid
+    writer.close()
+    run_successfully("delete", url, "--yes")
+    open_writer().execute("CREATE TABLE items AS SELECT 7 AS id")
+    with pytest.raises(duckdb.IOException, match="open it again"):
+        connection.execute("SELECT pailfs_hold_snapshot('db', NULL, 0)").fetchall()
+    assert fetch_row(connection.execute(statement), "FROM db.items") == (7,)
 
 
 @pytest.mark.parametrize("is_loaded", [True, False])

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from datetime import timedelta
 
 import duckdb
 import pytest
@@ -65,3 +66,16 @@ def test_credential_in_a_url_is_no_argument_of_a_command(url, monkeypatch, templ
 def test_command_accepts_a_url_with_an_at_sign(url, open_writer):
     version = open_writer(f"{url}/user@example.com").version
     assert pailfs.status(f"{url}/user@example.com")["version"] >= version
+
+
+@pytest.mark.parametrize("value", ["5", timedelta(seconds=5)])
+def test_number_of_another_type_names_its_argument(writer, open_reader, value):
+    reader = open_reader()
+    for call, name in [
+        (open_reader, "max_staleness"),
+        (open_reader, "idle_timeout"),
+        (reader.cursor, "max_staleness"),
+        (reader.cursor, "min_version"),
+    ]:
+        with pytest.raises(TypeError, match=f"^{name} must be"):
+            call(**{name: value})

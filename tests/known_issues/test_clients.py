@@ -24,12 +24,11 @@ def test_to_sql_in_a_transaction_makes_one_commit(url, install_config):  # noqa:
 
 
 def test_ctrl_c_during_a_fetch_says_that_the_rows_are_saved(start_python):
-    """The conversion of a UUID runs Python code, which sends the signal."""
+    """The conversion of a UUID runs Python code, in which the handler of SIGINT would run."""
     process = start_python("""
         import signal, uuid
-        signal.signal(signal.SIGINT, signal.default_int_handler)
         writer = pailfs.open_writer(url).execute("CREATE TABLE items (id UUID)")
-        uuid.UUID.__init__ = lambda *_, **__: signal.raise_signal(signal.SIGINT)
+        uuid.UUID.__init__ = lambda *_, **__: signal.default_int_handler(signal.SIGINT, None)
         try:
             writer.sql("INSERT INTO items VALUES (uuid()) RETURNING id").fetchall()
             print("returned")

@@ -9,6 +9,7 @@
 #include "duckdb/storage/database_size.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "duckdb/transaction/transaction.hpp"
+#include "pailfs-extension/src/reader/bridge.rs.h"
 #include "replay/replay_manager.hpp"
 #include "replay/view_bindings.hpp"
 
@@ -177,9 +178,9 @@ bool ProxyCatalog::SupportsNestedSchemas() const {
 	return true;
 }
 
-// An attachment advances by itself, so ATTACH OR REPLACE of the same path has nothing to do.
+// An attachment advances by itself, so ATTACH OR REPLACE of the same path replaces it only if it has failed.
 bool ProxyCatalog::HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) {
-	return new_path != path || options.db_type != TYPE || !options.options.empty();
+	return has_reader_failed(*reader) || new_path != path || options.db_type != TYPE || !options.options.empty();
 }
 
 optional_idx ProxyCatalog::GetCatalogVersion(ClientContext &context) {

@@ -22,6 +22,7 @@ mod clock;
 mod column_blocks;
 mod daemon_watch;
 mod dormancy;
+mod failure;
 mod follower;
 mod freshness;
 mod lookup_usage;
@@ -43,6 +44,7 @@ use std::sync::Arc;
 
 pub use catalog_oids::should_discard_absent_oids;
 pub use change_wait::ChangeWait;
+pub use failure::can_need_new_reader;
 pub use follower::{Follower, Hold, Pin, ReaderStatus};
 pub use freshness::Requirements;
 pub use lookup_usage::{LookupUsage, UsedTable};
