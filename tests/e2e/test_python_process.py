@@ -113,3 +113,29 @@ def test_prepare_instance_can_disable_local_files(writer, open_reader):
     assert count_rows(reader, min_version=writer.version) == 3
     with pytest.raises(duckdb.PermissionException):
         reader.execute(f"FROM read_text('{__file__}')")
+
+
+def test_forked_child_ignores_the_pointer_locks_of_its_parent(writer, start_python):
+    """DuckDB takes one of libstdc++'s 16 mutexes for each atomic load of a `shared_ptr`."""
+    process = start_python("""
+        import ctypes, signal
+        pailfs.open_reader(url).close()
+        library, addresses = ctypes.CDLL("libstdc++.so.6"), {}
+        lock, unlock = library._ZNSt10_Sp_lockerC1EPKv, library._ZNSt10_Sp_lockerD1Ev
+        guard = ctypes.create_string_buffer(16)
+        for address in map(ctypes.c_void_p, range(1, 1024)):
+            lock(guard, address)
+            addresses[guard.raw] = address
+            unlock(guard)
+        for guard_bytes in sorted(addresses):
+            lock(guard, addresses[guard_bytes])
+        if os.fork() == 0:
+            signal.alarm(100)
+            with pailfs.open_reader(url) as reader:
+                row_count = count_rows(reader)
+            os._exit(row_count)
+        for guard_bytes in addresses:
+            unlock(ctypes.create_string_buffer(guard_bytes))
+        print(os.waitstatus_to_exitcode(os.wait()[1]))
+    """)
+    assert process.read_line() == "1"

@@ -3,8 +3,12 @@
 #include "common/live_contexts.hpp"
 #include "private_members.hpp"
 
+#include <array>
+#include <cstring>
+#include <memory>
 #include <mutex>
 #include <pthread.h>
+#include <set>
 
 namespace pailfs {
 namespace {
@@ -39,7 +43,32 @@ void AbandonQueries(DatabaseInstance &instance) {
 	}
 }
 
+// libstdc++ guards the atomic operations on every `shared_ptr` with 16 process-wide mutexes, which it selects by a hash
+// of the address. This has the bytes of a lock guard for each of them. Never destroyed.
+std::set<std::array<char, sizeof(std::_Sp_locker)>> pointer_lock_guards;
+
+void CollectPointerLockGuards() {
+	static const char addresses[1024] = {};
+	for (auto &address : addresses) {
+		std::array<char, sizeof(std::_Sp_locker)> bytes {};
+		{
+			std::_Sp_locker guard(&address);
+			std::memcpy(bytes.data(), static_cast<const void *>(&guard), bytes.size());
+		}
+		pointer_lock_guards.insert(bytes);
+	}
+}
+
+// A thread of the parent can have held one at the fork. glibc allows unlocking a default mutex that is not locked.
+// Holding them across the fork would deadlock in a process that has loaded two copies of the extension.
+void ReleasePointerLocksInChild() {
+	for (auto bytes : pointer_lock_guards) {
+		std::destroy_at(reinterpret_cast<std::_Sp_locker *>(bytes.data()));
+	}
+}
+
 void RetainInstancesInChild() {
+	ReleasePointerLocksInChild();
 	for (auto &registration : registrations) {
 		registration.inherited_instance = registration.instance.lock();
 		if (!registration.inherited_instance) {
@@ -58,6 +87,7 @@ void RetainInstancesInChild() {
 void RegisterForFork(DatabaseInstance &instance, bool should_reopen) {
 	static std::once_flag registration;
 	std::call_once(registration, [] {
+		CollectPointerLockGuards();
 		pthread_atfork([] { registrations_lock.lock(); }, [] { registrations_lock.unlock(); }, RetainInstancesInChild);
 	});
 	lock_guard<mutex> guard(registrations_lock);
