@@ -61,6 +61,9 @@ controls were switched from their fixed store kind by hand. Neither run showed a
   With the fault in the emulator itself, or with conditions that are ignored, the writer is refused. So the probe cannot see a non-atomic
   condition that only two writes within one second would show.
 
+**A complete run** with pacing and the limit, after [the probe's fix](bugs/inconclusive-probe-accepts-a-store.md), passed 192 of 195 tests in 14 minutes. The failures were the two tests of earlier releases,
+and the test that needs 1,024 syncs. Those three now use the emulator as S3.
+
 ## Speed
 
 The emulator with 50 ms of latency, in S3 mode and in GCS mode with one write a second to a name. Three alternating runs through the Python

@@ -33,6 +33,9 @@ Of 195 tests, 187 passed, 4 failed, and 4 had not ended when I interrupted the r
 
 At the interrupt, `test_crashes.py` was running. A second run of that file passed 15 of its 16 tests, and the last had not ended at my limit of 400 s.
 
+**A complete run,** after the test of an outage had learned to skip CreateSession, passed 192 of 195 tests in 12 minutes. The failures were the first three above.
+The two tests of earlier releases now use the emulator as S3, and the third allows CreateSession, which only a directory bucket has.
+
 ## Commits at its latency
 
 Single-row inserts through `ATTACH`, on a directory bucket of the emulator at 14-26 ms, the published latency of a conditional write. Each cell is the range of

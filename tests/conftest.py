@@ -21,6 +21,19 @@ os.environ.update(SLURM_CPUS_ON_NODE="4", OMP_NUM_THREADS="4")
 LOG_SUFFIXES = (".log", ".jsonl")
 # `--all-passes` repeats these tests on MinIO.
 PATHS_REPEATED_ON_MINIO = ("tests/e2e/", "tests/faults/", "tests/reports/")
+# These tests use the emulator as S3 in place of these kinds of store. Earlier releases do not support
+# them, and one write a second would make the last test's 1,024 syncs exceed its timeout.
+PATHS_OF_EARLIER_RELEASES = (
+    "tests/faults/test_mixed_releases.py",
+    "tests/faults/test_rolling_upgrade.py",
+)
+UNSUPPORTED_PATHS_BY_STORE_KIND = {
+    "express": PATHS_OF_EARLIER_RELEASES,
+    "gcs": (
+        *PATHS_OF_EARLIER_RELEASES,
+        "tests/faults/test_writer_restarts.py::test_writer_whose_flushes_fail",
+    ),
+}
 
 # Each of these tests needs 4 to 9 GB of disk. `--dist loadgroup` runs them in serial queues.
 PATHS_WITH_LARGE_DATA = (
@@ -139,12 +152,14 @@ def get_repeated_pass(item):
 
 
 def get_store_kind(item):
+    kind = os.environ.get("PAILFS_TEST_STORE", "emulator")
+    if item.nodeid.startswith(UNSUPPORTED_PATHS_BY_STORE_KIND.get(kind, ())):
+        return "emulator"
     if item.get_closest_marker("emulator_only"):
-        kind = os.environ.get("PAILFS_TEST_STORE", "emulator")
         return kind if kind in ("gcs", "express") else "emulator"
     if item.config.getoption("all_passes"):
         return "minio" if get_repeated_pass(item) == "minio" else "emulator"
-    return os.environ.get("PAILFS_TEST_STORE", "emulator")
+    return kind
 
 
 def is_history_pass(item):

@@ -87,7 +87,8 @@ def test_readers_of_a_shared_mount_outlive_its_creator_and_the_mount(cluster, mo
     assert was_blocked
     assert len(select_successes(readers[1].read_records(), "open")) > 1, "only one child ran"
     for row in cluster.store.get_counters(client="shared"):
-        assert row.operation == "GetObject" or row.key_class == "volume/leases/*", row
+        is_read = row.operation in ("GetObject", "CreateSession")
+        assert is_read or row.key_class == "volume/leases/*", row
     cluster.check_promises()
 
 
