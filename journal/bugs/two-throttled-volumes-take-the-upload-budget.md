@@ -15,3 +15,6 @@ stalled volume halves that: with the default memory limit, to 48, 24 and 12 MiB.
 **Cost.** With several stalled volumes, a buffer holds up to 1.5 times its capacity instead of 1.25 times. Beside six stalled bulk loads, a volume again has only 3 MiB in flight, and beside ten one chunk.
 
 **Test.** `test_two_blocked_loads_leave_upload_memory_to_a_third_volume`, and `an_account_that_holds_the_whole_budget_blocks_no_other`.
+
+The first test counted the third volume's log objects, which depends on the order of uploads and writes: 11 to 21, and once 28 under AddressSanitizer, against a limit of 24 and 67 without the fix.
+It now blocks that volume's uploads too, and waits until it holds 2 MiB. Without the fix it holds one chunk.

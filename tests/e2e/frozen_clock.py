@@ -41,5 +41,6 @@ def create_freeze_function(monkeypatch, tmp_path):
     library = directory / "frozen_clock.so"
     command = ["gcc", f'-DMARKER_DIRECTORY="{directory}"', "-shared", "-fPIC", "-o", library]
     subprocess.run([*command, "-xc", "-"], input=SOURCE, text=True, check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library), prepend=os.pathsep)
+    # A sanitizer's runtime must stay the first library.
+    monkeypatch.setenv("LD_PRELOAD", f"{os.environ.get('LD_PRELOAD', '')} {library}")
     return lambda pid: (directory / str(pid)).touch()

@@ -12,24 +12,25 @@ def load_hashes(connection, seed, row_count):
 
 
 def test_two_blocked_loads_leave_upload_memory_to_a_third_volume(store, attach):
-    """The budget for uploads is 24 MiB, and a second volume can exceed it by 6 MiB."""
+    """The budget for uploads is 24 MiB, and a second volume can exceed it by 6 MiB, and a third by 3."""
     options = {"writer": True, "mount_options": ["--memory-limit=64MiB", "--cache-size=0"]}
 
     def block_load(name, row_count, min_unsynced_mib):
         writer = attach("writer", url=store.get_url(name), **options)
-        store.add_rule("pause", method="PUT", key_contains=f"{name}/logs/")
+        rule = store.add_rule("pause", method="PUT", key_contains=f"{name}/logs/")
         load = pool.submit(load_hashes, writer.cursor(), name, row_count)
         wait_until(lambda: get_status(writer)["daemon"]["unsynced_bytes"] >= min_unsynced_mib << 20)
-        return load
+        return load, rule
 
-    healthy_writer = attach("writer", url=store.get_url("healthy"), **options)
     with ThreadPoolExecutor() as pool:
         try:
-            first_load = block_load("first", row_count=5_000_000, min_unsynced_mib=23)
-            second_load = block_load("second", row_count=2_000_000, min_unsynced_mib=5)
-            load_hashes(healthy_writer, "healthy", row_count=2_000_000)
+            first_load, _ = block_load("first", row_count=5_000_000, min_unsynced_mib=23)
+            second_load, _ = block_load("second", row_count=2_000_000, min_unsynced_mib=5)
+            third_load, rule = block_load("third", row_count=2_000_000, min_unsynced_mib=2)
+            rule.release_requests()
+            third_load.result()
         finally:
             store.release_all_rules()
     first_load.result()
     second_load.result()
-    assert len(store.list_objects("healthy/logs/")) <= 24
+    assert max(store.list_objects("third/logs/").values()) >= 2 << 20
