@@ -219,6 +219,21 @@ def test_transaction_that_outlasts_the_idle_timeout_continues(store, attach, sql
         assert fetch_row(connection, CHECK_ROWS) == (ROW_COUNT,)
 
 
+def test_restart_does_not_extend_the_timeout_of_a_superseded_snapshot(attach, sql_writer):
+    lease_seconds = 24
+    timeout_seconds = lease_seconds * 7 / 6
+    reader = attach("reader", mount_options=f"--lease-duration={lease_seconds}s")
+    transaction = begin_transaction(reader)
+    drop_table(sql_writer, reader)
+    # The reader records the supersession before its next advance.
+    wait_for_writer(reader, sql_writer.execute("INSERT INTO items VALUES (1)"))
+    time.sleep(timeout_seconds / 2)
+    kill_process(get_daemon_pid(reader))
+    time.sleep(timeout_seconds / 2)
+    with pytest.raises(duckdb.IOException, match="snapshot expired"):
+        fetch_row(transaction, CHECK_ROWS)
+
+
 def test_stored_versions_are_reopened_by_version(url, attach, sql_writer):
     sql_writer.close()
     run_successfully("retention", url, "--min-age=1h")

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 18;
+pub const PROTOCOL_VERSION: u32 = 19;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -449,6 +449,8 @@ pub struct SnapshotSource {
     pub lease_ends_at: Duration,
     /// The [`crate::read_clock`] time at which the snapshot was last known to be the newest.
     pub confirmed_at: Duration,
+    /// The [`crate::read_clock`] time at which a newer version was first known, if one is.
+    pub superseded_at: Option<Duration>,
 }
 
 /// The state of one attached reader, as its queries see it.

@@ -164,6 +164,13 @@ impl Snapshot {
         })
     }
 
+    /// Records that a newer version exists, so that a later daemon does not restart the snapshot's timeout.
+    pub fn record_supersession(&self) {
+        if let Ok(handle) = &*self.handle.lock() {
+            handle.source.lock().superseded_at.get_or_insert_with(read_clock);
+        }
+    }
+
     /// Returns what a later daemon needs to reopen the snapshot.
     pub(crate) fn get_source(&self) -> Result<SnapshotSource> {
         Ok(self.handle.lock().clone()?.source.lock().clone())

@@ -142,8 +142,9 @@ pub(crate) async fn reopen_snapshot(
 ) -> Result<SnapshotInfo> {
     let snapshots = server.get_snapshots()?;
     let reopen_source = convert_source(source);
+    let SnapshotSource { confirmed_at, superseded_at, .. } = *source;
     let directory =
-        snapshots.reopen_snapshot(Version(version), &reopen_source, source.confirmed_at);
+        snapshots.reopen_snapshot(Version(version), &reopen_source, confirmed_at, superseded_at);
     insert_snapshot(server, session, directory.await.map_err(convert_error)?)
 }
 
@@ -164,7 +165,7 @@ pub(crate) fn refresh_source(
     let (snapshot, token) = directory.pin_manifest().map_err(convert_error)?;
     let manifest_version = token.0;
     session.add_manifest_token(handle, token, known_version);
-    let confirmed_at = server.get_snapshots()?.find_confirmation_time(directory.version);
+    let snapshots = server.get_snapshots()?;
     Ok(SnapshotSource {
         manifest: if manifest_version == known_version {
             Bytes::new()
@@ -174,7 +175,8 @@ pub(crate) fn refresh_source(
         manifest_version,
         lease_id: snapshot.get_lease_id().unwrap_or_default(),
         lease_ends_at: now + snapshot.get_lease_remaining().unwrap_or_default(),
-        confirmed_at: confirmed_at.unwrap_or_default(),
+        confirmed_at: snapshots.find_confirmation_time(directory.version).unwrap_or_default(),
+        superseded_at: snapshots.find_supersession_time(directory.version),
     })
 }
 

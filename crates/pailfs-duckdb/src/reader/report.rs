@@ -38,6 +38,8 @@ impl Follower {
             if snapshot.get_info().version >= version {
                 // A query that reads the snapshot gets the same error.
                 snapshot.refresh_source().unwrap_or(());
+            } else {
+                snapshot.record_supersession();
             }
         }
     }

@@ -25,13 +25,19 @@ impl SnapshotSet {
         self.retained.lock().get(&version).map(|entry| entry.confirmed_at)
     }
 
-    /// Returns the snapshot `version`, which was the newest at `confirmed_at`. Unless it is retained,
-    /// it is reopened from `source`, whose lease must still protect it.
+    /// Returns when a newer version replaced the retained snapshot `version`, if one has.
+    pub fn find_supersession_time(&self, version: Version) -> Option<Duration> {
+        self.retained.lock().get(&version)?.superseded_at
+    }
+
+    /// Returns the snapshot `version`, which was the newest at `confirmed_at`, and no longer at
+    /// `superseded_at`. Unless it is retained, it is reopened from `source`, whose lease must still protect it.
     pub async fn reopen_snapshot(
         &self,
         version: Version,
         source: &ReopenSource<'_>,
         confirmed_at: Duration,
+        superseded_at: Option<Duration>,
     ) -> Result<Arc<SnapshotDirectory>> {
         if self.get_latest().version < version {
             self.wait_for_snapshot(Duration::ZERO).await?;
@@ -53,12 +59,15 @@ impl SnapshotSet {
             directory: directory.clone(),
             adopted_at: now,
             confirmed_at,
-            superseded_at: Some(now),
+            superseded_at: superseded_at.or(Some(now)),
             last_used_at: Some(now),
             handed_out_at: Some(now),
             is_adopted_idle: false,
             is_detached: false,
         };
+        if self.get_time_until_release(&entry) == Some(Duration::ZERO) {
+            return Err(Error::SnapshotReleased(version));
+        }
         self.retained.lock().insert(version, entry);
         Ok(directory)
     }
