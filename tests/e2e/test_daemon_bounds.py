@@ -12,6 +12,7 @@ import pytest
 
 from e2e.metrics_client import METRICS_OPTIONS, find_metrics_address, get_health_state
 from e2e.support import FRESHNESS_BOUND_SECONDS, get_daemon_pid, wait_until, write_file
+from e2e.test_many_volumes import create_tenants  # noqa: F401
 from extension.attachments import create_attach_function, fetch_row  # noqa: F401
 
 pytestmark = pytest.mark.emulator_only
@@ -35,6 +36,25 @@ def test_concurrent_scans_of_wide_rows_stay_within_the_memory_limit(attach):
         assert set(pool.map(lambda reader: fetch_row(reader, query), readers[:1])) == {expected}
         assert set(pool.map(lambda reader: fetch_row(reader, query), readers)) == {expected}
     assert get_peak_memory_mib(get_daemon_pid(readers[0])) <= 32 * 19 // 16 + FIXED_MEMORY_MIB
+
+
+def test_concurrent_scans_of_many_volumes_stay_within_the_memory_limit(store, create_tenants):  # noqa: F811
+    names = [f"tenant_{index}" for index in range(32)]
+    writers = create_tenants("writers", writer=True, mount_options="--cache-size=0")
+    readers = create_tenants("readers", mount_options="--memory-limit=16MiB")
+    for name in names:
+        writers.attach_volume(name)
+        writers.execute(
+            f"CREATE TABLE {name}.items AS SELECT hash(range) AS id FROM range(1e6::INT)"
+        )
+        readers.attach_volume(name)
+    [pid] = readers.list_daemon_pids(names)
+    store.set_network(latency_ms=(50, 50))
+    query = "SELECT count_if(id = hash(rowid)) FROM {}.items"
+    with ThreadPoolExecutor(len(names)) as pool:
+        results = list(pool.map(lambda name: readers.execute(query.format(name)), names))
+    assert results == [[(1_000_000,)]] * len(names)
+    assert get_peak_memory_mib(pid) <= 16 * 3 // 2 + FIXED_MEMORY_MIB
 
 
 def test_unfinished_metrics_requests_use_bounded_memory(start_mount, cleanup):

@@ -211,12 +211,14 @@ impl Volume {
         }
     }
 
-    /// Returns the content of `chunks`, which the caller has not found in the cache.
-    pub(crate) async fn fetch_chunks(
+    /// Returns the result of `convert` for the content of each of `chunks`, which the caller has not
+    /// found in the cache. No budget counts the results that wait for the last chunk.
+    pub(crate) async fn fetch_chunks<T>(
         self: &Arc<Self>,
         chunks: &[RequestedChunk],
         class: impl Into<ReadClass>,
-    ) -> Result<Vec<Bytes>> {
+        convert: fn(Bytes) -> T,
+    ) -> Result<Vec<T>> {
         let class @ ReadClass { priority, .. } = class.into();
         let downloads = self.start_downloads(chunks, class);
         let wait_for_chunk = async |((_, chunk), download): (&RequestedChunk, Arc<Download>)| {
@@ -231,7 +233,7 @@ impl Volume {
             };
             let read =
                 self.cache.get_from_disk(self.get_hash_seed(), chunk.hash, ReadWait::Unlimited);
-            self.hedge_to_disk(download, read).await
+            self.hedge_to_disk(download, read).await.map(convert)
         };
         try_join_all(chunks.iter().zip(downloads).map(wait_for_chunk)).await
     }

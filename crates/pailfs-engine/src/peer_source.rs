@@ -36,12 +36,13 @@ pub trait PeerSource: Send + Sync {
 }
 
 impl Snapshot {
-    /// Returns the content of `chunks`, which the caller has not found in the cache.
-    pub(crate) async fn fetch_chunks(
+    /// Like [`Volume::fetch_chunks`], after the owners of `chunks` have had the time to preload them.
+    pub(crate) async fn fetch_chunks<T>(
         &self,
         chunks: &[RequestedChunk],
         class: ReadClass,
-    ) -> Result<Vec<Bytes>> {
+        convert: fn(Bytes) -> T,
+    ) -> Result<Vec<T>> {
         let volume = self.get_volume();
         if let Some(source) = volume.get_peer_source() {
             let keys: Vec<ChunkKey> = chunks.iter().filter_map(|(key, _)| *key).collect();
@@ -51,7 +52,7 @@ impl Snapshot {
                 source.wait_for_owners(self, &keys).await;
             }
         }
-        volume.fetch_chunks(chunks, class).await
+        volume.fetch_chunks(chunks, class, convert).await
     }
 }
 

@@ -3,6 +3,7 @@
 mod unleased;
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -174,7 +175,7 @@ impl Snapshot {
             crate::misses::record_miss();
             let (latencies, started_at) = (volume.get_read_latencies(), Instant::now());
             let is_cached = || missing_chunks.iter().all(|(_, chunk)| volume.is_cached(chunk.hash));
-            let fetch = self.fetch_chunks(&missing_chunks, class);
+            let fetch = self.fetch_chunks(&missing_chunks, class, identity);
             let fetched = self.limit_unleased_read(is_cached, fetch).await?;
             if class.priority == Priority::Scan {
                 &latencies.remote_scan
@@ -227,7 +228,7 @@ impl Snapshot {
                 None => missing_chunks.push((uses_peers.then_some(key), chunk)),
             }
         }
-        self.fetch_chunks(&missing_chunks, class).await.map(drop)
+        self.fetch_chunks(&missing_chunks, class, drop).await.map(drop)
     }
 
     /// Loads the tables of the chunk index, newest first, as far as the cache holds them. An index

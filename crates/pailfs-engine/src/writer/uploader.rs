@@ -4,6 +4,7 @@
 //! writes of another, and chunks that are deleted together share their objects.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -44,9 +45,10 @@ impl StagedChunk {
         }
         match object.get_stored_chunk(&chunk.location) {
             Some(stored) => volume.decode_chunk(chunk, Some(&stored)),
-            None => {
-                Ok(volume.fetch_chunks(&[(None, *chunk)], Priority::Foreground).await?.remove(0))
-            }
+            None => Ok(volume
+                .fetch_chunks(&[(None, *chunk)], Priority::Foreground, identity)
+                .await?
+                .remove(0)),
         }
     }
 }

@@ -236,7 +236,6 @@ impl Prefetcher {
         if !keys.is_empty() {
             let cancellation = progress.cancellation.clone();
             self.start_task(snapshot, |_, snapshot| async move {
-                // A batch holds its contents until it is complete.
                 let batches = keys.chunks(BATCH_CHUNK_COUNT);
                 let downloads =
                     try_join_all(batches.map(|keys| snapshot.prefetch_chunks(keys, class)));
