@@ -60,7 +60,8 @@ With the second step's build, 30% of random throttling caused the same 316 reads
 In simulated time with 15 seeds, data reads of 1 to 10 daemons with 20 to 200 volumes each sent 1.05 to 1.26 times the limit, and used at least 98% of it. The slowest volume got 0.56 to 0.96 of an equal share.
 
 One volume never gets this limit. In two runs each of `cloud-faults`, old and new sent 1.38 and 1.46 against 1.39 and 1.50 times a limit, and 30% of throttling multiplied the p99 by 1.9 to 2.1 in both.
-At 60%, the p99 was 8.6 and 9.0 s against 15 and 19 s. That figure depends on when the volume's own limit changes its mode, and [was 12.5 s earlier](cloud-faults.md). The difference was not investigated.
+At 60%, the p99 was 8.6 and 9.0 s against 15 and 19 s. That figure depends on when the volume's own limit changes its mode, and [was 12.5 s earlier](cloud-faults.md). The shared rate is not the cause, since one volume never gets it.
+In simulated time, 14 reads a second for 60 s had a p99 of 9.2 to 23.6 s, for ten seeds and starts within the 30 s period of the volume's own limit. Four were near 18 s, and five below 12 s.
 
 ## What failed
 

@@ -10,3 +10,6 @@ complete. Each race has its own key. Control requests no longer affect the limit
 **Failed attempt.** With two races on each key, the open took 5.2 s. It now takes 4.1 s, and sends three more PUTs on every store.
 
 **Test.** `test_probe_does_not_repeat_every_write_under_a_limit_for_each_key` in `tests/e2e/test_store_limits.py`.
+
+**Since then.** The original reproduction's proxy counts a request after its body, so [the probe refuses it](inconclusive-probe-accepts-a-store.md). With `PAILFS_ASSUME_ATOMIC_CONDITIONS=true`,
+the open took 5.5 s in one run on a loaded machine. The spaced races, which can still find two winners, need 3.3 s of that.

@@ -13,10 +13,14 @@ If nothing is, the daemon refuses the connection, and the call waits for one of 
 Concurrent reads now leave two connections to other calls, which `blocked_reads_leave_connections_for_other_calls` in `crates/pailfs-client` tests.
 
 With those spare connections, the test at a limit of 128 then hung in the gate. The shares were fractions of the limit, and ignored the daemon's own 22 descriptors, so it could not even accept a connection to refuse it.
-48 descriptors are now always left. A limit of 128 therefore admits 15 sessions instead of 16, so the test's case at 128 is an expected failure, and a case at 256 checks the scans. Leaving 64 made a cached read wait behind a blocked one at that limit.
+Leaving 48 descriptors fixed that, but admitted too few sessions at that limit. Leaving 64 made a cached read wait behind a blocked one at a limit of 256.
 
-**Limit.** The connections to the store have no limit that follows the descriptors'. With a hard limit of 256 or less, a burst of downloads can still delay calls until its idle connections end after 15 s.
+**The connections to the store** had no limit, so a burst of downloads took the remaining descriptors, and kept them for 15 s. They now get what the sessions and the daemon's own 30 leave, and at least 10.
+Data requests use half of that, but each class of each volume can always send one. A pool with too many connections is replaced, which closes the idle ones, and a session borrows no descriptor that the store uses.
+So 40 descriptors are always left, and a limit of 128 admits 17 sessions. 46 were still too many.
 
-**Cost.** Attaches are refused from one session for every 6.7 descriptors. Idle sessions used to fit into about 4 each.
+**Limit.** After an attach has lowered the store's share, the excess connections end only with the next request. Mounts have no such limit.
 
-**Test.** `test_daemon_refuses_the_sessions_that_exceed_its_descriptors` in `tests/e2e/test_many_volumes.py`.
+**Cost.** Attaches are refused from one session for every 6.7 descriptors. Idle sessions used to fit into about 4 each. A limit of 1,024 allows at most 490 concurrent downloads.
+
+**Test.** `test_daemon_refuses_the_sessions_that_exceed_its_descriptors` and `test_burst_of_downloads_stays_within_the_descriptors` in `tests/e2e/test_many_volumes.py`.

@@ -19,7 +19,6 @@ from e2e.support import find_daemons, get_daemon_pid, wait_until
 from e2e.test_daemon_status import read_endpoint
 from extension.attachments import kill_process
 from extension.clients import BASE_CONFIG
-from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 from testkit.instances import connect_with_extension
 from testkit.mount import get_pailfs_binary, pause_process
 from testkit.ports import reserve_port
@@ -246,7 +245,7 @@ def test_volume_of_a_dead_client_is_closed(store, writers, start_python, open_re
     assert reader.execute("FROM items").fetchall() == [("a",)]
 
 
-@pytest.mark.parametrize("limit", [pytest.param(128, marks=KNOWN_ISSUE), 256])
+@pytest.mark.parametrize("limit", [128, 256])
 def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(
     store, writers, create_tenants, limit
 ):
@@ -261,7 +260,7 @@ def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(
         for name in names:
             readers.attach_volume("a", name)
     open_names = names[: names.index(name)]
-    report_symptom_if(len(open_names) < limit // 8, f"only {len(open_names)} attachments fit")
+    assert len(open_names) >= limit // 8
     assert readers.list_daemon_pids(open_names) == {pid}
 
     # The scans' further connections are refused, so they wait for their reserved ones.
@@ -272,6 +271,19 @@ def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(
     assert results == [[(16,)]] * len(open_names)
     readers.execute(f"DETACH {open_names[0]}")
     wait_until(lambda: can_attach(readers, name))
+
+
+def test_burst_of_downloads_stays_within_the_descriptors(store, writers, create_tenants):
+    writers.execute("CREATE TABLE a.large AS SELECT hash(range) AS id FROM range(8_000_000)")
+    writers.execute("CHECKPOINT a")
+    first_readers, readers = create_tenants("readers"), create_tenants("readers")
+    first_readers.attach_volume("b")
+    [pid] = first_readers.list_daemon_pids(["b"])
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (72, 72))
+    readers.attach_volume("a")
+    store.set_network(latency_ms=(200, 200))
+    assert readers.execute("SELECT count_if(id = hash(rowid)) FROM a.large") == [(8_000_000,)]
+    assert readers.get_daemon_status("a")["store"]["failed_requests"] == 0
 
 
 def can_attach(readers, alias):

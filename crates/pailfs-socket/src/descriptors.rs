@@ -1,9 +1,10 @@
 //! Divides the process's file descriptors, so that no client takes those that another needs.
 //!
 //! Each volume and each session reserves enough to work, and is refused without them. A session's
-//! further connections borrow the rest. At least a sixteenth remains for the store and the cache.
+//! further connections borrow the rest. At least a sixteenth remains, and limits the connections to the store.
 
 use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_store::{count_connections, set_max_connection_count};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
@@ -15,8 +16,10 @@ const SESSION_DESCRIPTOR_COUNT: u64 = RESERVED_CONNECTION_COUNT as u64 + 1;
 const VOLUME_DESCRIPTOR_COUNT: u64 = 1;
 /// The share of a volume with one session, including that of the store and the cache.
 const LIMIT_PER_SESSION: u64 = 8;
-/// Always left for the runtime, the log, the cache's files, the store, and connections to refuse.
-const UNCOUNTED_DESCRIPTOR_COUNT: u64 = 48;
+/// Those of the runtime, the log and the cache's files, and of connections to refuse.
+const OWN_DESCRIPTOR_COUNT: u64 = 30;
+/// Always left for [`OWN_DESCRIPTOR_COUNT`] and the store.
+const UNCOUNTED_DESCRIPTOR_COUNT: u64 = 40;
 
 struct Usage {
     reserved_count: u64,
@@ -24,6 +27,10 @@ struct Usage {
 }
 
 static USAGE: Mutex<Usage> = Mutex::new(Usage { reserved_count: 0, borrowed_count: 0 });
+
+fn read_descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
 
 /// Returns its descriptors when it is dropped.
 pub struct DescriptorPermit(Usage);
@@ -41,7 +48,8 @@ impl DescriptorPermit {
     fn borrow_descriptor() -> Result<Self> {
         let permit = Usage { reserved_count: 0, borrowed_count: 1 };
         Self::acquire_permit(permit, |usage, limit| {
-            usage.count_all() + UNCOUNTED_DESCRIPTOR_COUNT.max(limit / 8) < limit
+            let used_count = OWN_DESCRIPTOR_COUNT + count_connections();
+            usage.count_all() + UNCOUNTED_DESCRIPTOR_COUNT.max(limit / 8).max(used_count) < limit
         })
     }
 
@@ -55,8 +63,7 @@ impl DescriptorPermit {
     }
 
     fn acquire_permit(permit: Usage, has_capacity: impl Fn(&Usage, u64) -> bool) -> Result<Self> {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let mut usage = USAGE.lock();
+        let (limit, mut usage) = (read_descriptor_limit(), USAGE.lock());
         if !has_capacity(&usage, limit) {
             let message = format!(
                 "the daemon may open {limit} files, and its open volumes need them: raise the hard \
@@ -66,6 +73,7 @@ impl DescriptorPermit {
         }
         usage.reserved_count += permit.reserved_count;
         usage.borrowed_count += permit.borrowed_count;
+        usage.limit_store_connections(limit);
         Ok(Self(permit))
     }
 }
@@ -74,6 +82,10 @@ impl Usage {
     fn count_all(&self) -> u64 {
         self.reserved_count + self.borrowed_count
     }
+
+    fn limit_store_connections(&self, limit: u64) {
+        set_max_connection_count(limit.saturating_sub(self.count_all() + OWN_DESCRIPTOR_COUNT));
+    }
 }
 
 impl Drop for DescriptorPermit {
@@ -81,6 +93,7 @@ impl Drop for DescriptorPermit {
         let mut usage = USAGE.lock();
         usage.reserved_count -= self.0.reserved_count;
         usage.borrowed_count -= self.0.borrowed_count;
+        usage.limit_store_connections(read_descriptor_limit());
     }
 }
 

@@ -13,6 +13,8 @@
 //! - A wait precedes its attempt, so it is part of no reply timeout, and no evidence of an outage.
 //! - An attempt of a control request waits for at most [`MAX_CONTROL_WAIT`], and not beyond
 //!   [its deadline](Store::with_pacing_for).
+//! - A commit's writes do not wait while heartbeats alone fill the store's limit. Reads still do: the polls
+//!   for a standby stop filling it once their writers have stored their records.
 
 mod queues;
 mod rate;
@@ -37,6 +39,10 @@ const MAX_CONTROL_WAIT: Duration = Duration::from_secs(5);
 /// A throttled request adds this to its volume's score, from which a success subtracts one.
 const THROTTLING_SCORE: u32 = 16;
 const MAX_SCORE: u32 = 4 * THROTTLING_SCORE;
+/// A quiet volume has few successes, so its score also ends this long after its last throttled request...
+const SCORE_TIMEOUT: Duration = Duration::from_secs(60);
+/// ...and after this time, it defers only [`PeriodicRequest`]s.
+const ATTEMPT_SCORE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A caller can omit a request that has been admitted. That must not add up to a burst.
 const MAX_ADMISSION_COUNT: u32 = 2;
 
@@ -70,16 +76,25 @@ pub enum PeriodicRequest {
 pub(crate) struct LimitShare {
     shared: Arc<Mutex<SharedState>>,
     id: u64,
+    is_write: bool,
     state: Mutex<ShareState>,
 }
 
 #[derive(Default)]
 struct ShareState {
     score: u32,
+    throttled_at: Option<Instant>,
     /// The last round in which a reply was counted as evidence of a bucket-wide limit.
     sampled_round: Option<u64>,
     /// The admissions of periodic requests that have not been sent yet.
     admission_count: u32,
+}
+
+impl ShareState {
+    /// Returns 0 unless a request has been throttled within `max_age`.
+    fn get_score(&self, max_age: Duration) -> u32 {
+        if self.throttled_at.is_some_and(|time| time.elapsed() < max_age) { self.score } else { 0 }
+    }
 }
 
 impl BucketLimits {
@@ -93,12 +108,13 @@ impl BucketLimits {
 
     /// Returns a new volume's shares of the limits on reads and on writes.
     pub(crate) fn create_shares(&self) -> [LimitShare; 2] {
-        self.0.clone().map(|shared| {
+        [false, true].map(|is_write| {
+            let shared = self.0[usize::from(is_write)].clone();
             let mut state = shared.lock();
             state.share_count += 1;
             let id = state.share_count;
             drop(state);
-            LimitShare { shared, id, state: Mutex::default() }
+            LimitShare { shared, id, is_write, state: Mutex::default() }
         })
     }
 }
@@ -126,7 +142,7 @@ async fn admit_requests(shared: Arc<Mutex<SharedState>>) {
 
 impl LimitShare {
     fn is_limited(&self) -> bool {
-        let score = self.state.lock().score;
+        let score = self.state.lock().get_score(SCORE_TIMEOUT);
         score > 0 && self.shared.lock().rate.get_limit().is_some()
     }
 
@@ -156,10 +172,15 @@ impl LimitShare {
                 state.admission_count = remaining_count;
                 return true;
             }
-            state.score
+            state.get_score(if shared.is_periodic { SCORE_TIMEOUT } else { ATTEMPT_SCORE_TIMEOUT })
         };
         // A store throttles single requests at any rate, which must not delay a volume's queries.
         if score <= THROTTLING_SCORE {
+            return false;
+        }
+        let is_awaited = priority == Priority::Foreground
+            || priority == Priority::Control && !shared.is_periodic;
+        if self.is_write && is_awaited && self.shared.lock().rate.is_filled_by_exempt_requests() {
             return false;
         }
         match priority {
@@ -178,14 +199,18 @@ impl LimitShare {
 
     /// Records that the store has processed or throttled an attempt. `is_paced` is the result of
     /// [`Self::admit_attempt`].
-    pub fn record_reply(&self, is_throttled: bool, is_paced: bool) {
+    pub fn record_reply(&self, is_throttled: bool, is_paced: bool, priority: &SharedPriority) {
         let (mut state, mut shared) = (self.state.lock(), self.shared.lock());
         shared.rate.end_round_if_due();
         let round = Some(shared.rate.get_round_index());
+        state.score = state.get_score(SCORE_TIMEOUT);
+        state.throttled_at = is_throttled.then(Instant::now).or(state.throttled_at);
         // One reply of each volume, so that a few busy ones cannot imitate a bucket-wide limit.
         let is_sample =
             state.score > 0 && std::mem::replace(&mut state.sampled_round, round) != round;
-        shared.rate.record_reply(Reply { is_throttled, is_paced, is_sample });
+        let is_exempt =
+            !is_paced && priority.pacing_deadline.is_some_and(|time| time <= Instant::now());
+        shared.rate.record_reply(Reply { is_throttled, is_paced, is_exempt, is_sample });
         state.score = match is_throttled {
             true => (state.score + THROTTLING_SCORE).min(MAX_SCORE),
             false => state.score.saturating_sub(1),

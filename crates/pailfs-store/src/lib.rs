@@ -14,6 +14,7 @@ mod bucket_limit;
 mod bucket_probe;
 mod conditional;
 mod connection;
+mod connection_limit;
 mod directory;
 mod error;
 mod gcs;
@@ -46,6 +47,7 @@ pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, Object
 pub use bucket_limit::{BucketLimits, PeriodicRequest};
 pub use conditional::PutOutcome;
 pub use connection::{AccessIdentity, StoreConnection};
+pub use connection_limit::{count_connections, set_max_connection_count};
 pub use error::{Failure, FailureKind, Result, StoreError};
 pub use health::StoreMetrics;
 pub use histogram::{LATENCY_BOUNDS_SECONDS, LatencyCounts, LatencyHistogram};

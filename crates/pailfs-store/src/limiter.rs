@@ -3,6 +3,8 @@
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::connection_limit::{RequestAccount, RequestPermit};
+
 /// On a full link every request is slow, and hedging them all would halve the throughput.
 const SUCCESSES_PER_HEDGE: usize = 20;
 const MAX_HEDGE_CREDIT: usize = 8 * SUCCESSES_PER_HEDGE;
@@ -10,19 +12,27 @@ const MAX_HEDGE_CREDIT: usize = 8 * SUCCESSES_PER_HEDGE;
 /// earns credit for two more, so that a pool with many dead connections recovers quickly.
 const MAX_REFUNDED_HEDGE_CREDIT: usize = 64 * SUCCESSES_PER_HEDGE;
 
+pub(crate) type LimiterPermit<'a> = (SemaphorePermit<'a>, RequestPermit<'a>);
+
 pub(crate) struct Limiter {
     semaphore: Semaphore,
+    requests: RequestAccount,
     hedge_credit: Mutex<usize>,
 }
 
 impl Limiter {
     pub fn new(max_request_count: usize) -> Self {
         let semaphore = Semaphore::new(max_request_count);
-        Self { semaphore, hedge_credit: Mutex::new(MAX_HEDGE_CREDIT) }
+        Self {
+            semaphore,
+            requests: RequestAccount::default(),
+            hedge_credit: Mutex::new(MAX_HEDGE_CREDIT),
+        }
     }
 
-    pub async fn acquire(&self) -> SemaphorePermit<'_> {
-        self.semaphore.acquire().await.expect("the semaphore is never closed")
+    pub async fn acquire(&self) -> LimiterPermit<'_> {
+        let permit = self.semaphore.acquire().await.expect("the semaphore is never closed");
+        (permit, self.requests.acquire_permit().await)
     }
 
     /// Takes a duplicate request from the budget, if there is one.

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
 use crate::adaptive_limit::{AdaptiveLimit, AdaptivePermit};
@@ -13,7 +12,7 @@ use crate::attempt::{Attempt, Outcome};
 use crate::bucket_limit::{BucketLimits, LimitShare};
 use crate::health::Health;
 use crate::key_pacer::{KeyPacer, WrittenKeys};
-use crate::limiter::Limiter;
+use crate::limiter::{Limiter, LimiterPermit};
 use crate::progress::{CallProgress, Direction};
 use crate::window::{LinkState, Queue, WindowPermit};
 use crate::{
@@ -110,7 +109,7 @@ pub(crate) struct Executor {
 /// An attempt's shares of the window and of the concurrency limits.
 struct Permits<'a> {
     _window: WindowPermit<'a>,
-    _limiter: SemaphorePermit<'a>,
+    _limiter: LimiterPermit<'a>,
     adaptive: AdaptivePermit<'a>,
 }
 
@@ -381,13 +380,13 @@ impl Executor {
                 permits.inspect(|permits| permits.adaptive.record_throttling(error));
                 // A slow link also causes timeouts, and has its own window.
                 if !is_timeout {
-                    self.get_limit_share(call.is_write).record_reply(true, is_paced);
+                    self.get_limit_share(call.is_write).record_reply(true, is_paced, call.priority);
                 }
             }
             Err(error) if !error.is_definite() => {}
             _ => {
                 limiter.record_success();
-                self.get_limit_share(call.is_write).record_reply(false, is_paced);
+                self.get_limit_share(call.is_write).record_reply(false, is_paced, call.priority);
                 permits.inspect(|permits| permits.adaptive.record_success());
                 if !progress.is_data && !call.is_write {
                     self.record_poll_reply();

@@ -42,7 +42,7 @@ pub(crate) fn create_executor(seed: u64) -> Executor {
     Executor::new(create_platform(seed))
 }
 
-fn describe_call(priority: &SharedPriority, is_write: bool) -> Call<'_> {
+pub(crate) fn describe_call(priority: &SharedPriority, is_write: bool) -> Call<'_> {
     Call {
         priority,
         reservation: None,

@@ -32,6 +32,9 @@ const MAX_UNTHROTTLED_FRACTION: f64 = 0.02;
 const GROWTH_FACTORS: [f64; 5] = [1.2, 1.5, 2.0, 2.0, 4.0];
 /// The limit ends after this many consecutive unthrottled rounds in which no request has waited.
 const IDLE_ROUND_COUNT: u32 = 4;
+/// The limit also ends if requests have waited for this long without any reply, so that an outage is
+/// detected on time.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
 /// A test begins if the throttled fraction has stayed above this one...
 const MAX_CONVERGED_FRACTION: f64 = 0.3;
 /// ...for this long, although the rate has fallen in each round...
@@ -52,6 +55,8 @@ pub(super) struct Reply {
     pub is_throttled: bool,
     /// Whether the request has counted against the rate.
     pub is_paced: bool,
+    /// Whether it was past its pacing deadline, as a heartbeat always is.
+    pub is_exempt: bool,
     /// Whether it is the round's first reply to a volume that has been throttled recently.
     pub is_sample: bool,
 }
@@ -61,6 +66,7 @@ struct Round {
     success_count: f64,
     paced_success_count: f64,
     paced_reply_count: f64,
+    exempt_reply_count: f64,
     throttled_volume_count: u32,
     /// The most urgent class that was left waiting at the last admission.
     backlog: Option<Class>,
@@ -73,6 +79,7 @@ impl Default for Round {
             success_count: 0.0,
             paced_success_count: 0.0,
             paced_reply_count: 0.0,
+            exempt_reply_count: 0.0,
             throttled_volume_count: 0,
             backlog: None,
         }
@@ -188,6 +195,10 @@ pub(super) struct Rate {
     round_index: u64,
     /// The successes a second in the previous round, paced or not.
     previous_success_rate: f64,
+    /// Whether the previous round had more exempt requests than successes.
+    is_filled_by_exempt_requests: bool,
+    /// When a request was first left waiting after the last reply.
+    silent_since: Option<Instant>,
 }
 
 impl Rate {
@@ -196,19 +207,30 @@ impl Rate {
         self.limit.as_ref().map(|limit| limit.requests_per_second)
     }
 
+    /// Whether a request that yields would only leave more of the store's limit to exempt ones.
+    pub fn is_filled_by_exempt_requests(&self) -> bool {
+        self.is_filled_by_exempt_requests
+    }
+
     pub fn get_round_index(&self) -> u64 {
         self.round_index
     }
 
     pub fn record_backlog(&mut self, backlog: Option<Class>) {
         self.round.backlog = backlog;
+        self.silent_since = backlog.map(|_| self.silent_since.unwrap_or_else(Instant::now));
+        if self.silent_since.take_if(|time| time.elapsed() >= MAX_SILENCE).is_some() {
+            self.limit = None;
+        }
     }
 
-    pub fn record_reply(&mut self, Reply { is_throttled, is_paced, is_sample }: Reply) {
+    pub fn record_reply(&mut self, Reply { is_throttled, is_paced, is_exempt, is_sample }: Reply) {
+        self.silent_since = None;
         let round = &mut self.round;
         round.success_count += f64::from(!is_throttled);
         round.paced_success_count += f64::from(is_paced && !is_throttled);
         round.paced_reply_count += f64::from(is_paced);
+        round.exempt_reply_count += f64::from(is_exempt);
         if !is_sample || self.limit.is_some() {
             return;
         }
@@ -236,6 +258,7 @@ impl Rate {
         let round = std::mem::take(&mut self.round);
         self.round_index += 1;
         self.previous_success_rate = round.success_count / duration.as_secs_f64();
+        self.is_filled_by_exempt_requests = round.exempt_reply_count > round.success_count;
         let Some(limit) = &mut self.limit else { return };
         let is_testing = limit.test_at <= Instant::now();
         match is_testing {

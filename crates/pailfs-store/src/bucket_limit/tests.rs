@@ -1,12 +1,13 @@
 //! The shared limit against a model of a store that throttles, in simulated time.
 
+use std::cell::Cell;
 use std::future::{pending, ready};
 
 use futures::future::{join, join_all};
 
 use super::*;
 use crate::retry::Executor;
-use crate::throttling_tests::{ModelStore, create_executor, execute_call};
+use crate::throttling_tests::{ModelStore, create_executor, describe_call, execute_call};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -84,6 +85,65 @@ async fn throttled_volumes_delay_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn earlier_throttling_of_a_quiet_volume_does_not_make_it_wait() {
+    let (store, volumes) = (ModelStore::new(1e9, 1.0), create_volumes(21));
+    let share = volumes[0].get_limit_share(false);
+    (0..4).for_each(|_| share.record_reply(true, false, &Priority::Control.into()));
+    let check_quiet_volume = async {
+        sleep(ATTEMPT_SCORE_TIMEOUT).await;
+        let mut limited_count = 0;
+        for index in 0..40 {
+            let (started_at, commit) = (Instant::now(), (Priority::Control, false));
+            execute_call(&volumes[0], commit, || ready(Ok(()))).await.unwrap();
+            assert_eq!(started_at.elapsed(), Duration::ZERO);
+            assert!(index < 15 || !share.is_limited());
+            limited_count += u32::from(volumes[1].get_limit_share(false).is_limited());
+            sleep(3 * SECOND).await;
+        }
+        assert!(limited_count > 10, "limited_count={limited_count}");
+    };
+    join(run_volumes(&store, &volumes[1..], Priority::Control, 140), check_quiet_volume).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_volume_never_has_a_shared_limit() {
+    let (store, volumes) = (ModelStore::new(1e9, 0.6), create_volumes(1));
+    let check_limit = async {
+        for _ in 0..1200 {
+            sleep(SECOND / 10).await;
+            assert_eq!(volumes[0].get_limit_share(false).shared.lock().rate.get_limit(), None);
+        }
+    };
+    join(store.run_reads(&volumes[0], Priority::Foreground, 32, 120), check_limit).await;
+}
+
+/// The heartbeats alone need twice the limit.
+#[tokio::test(start_paused = true)]
+async fn commits_do_not_yield_to_requests_that_never_wait() {
+    let (mut store, volumes) = (ModelStore::new(30.0, 0.0), create_volumes(60));
+    store.max_arrival_delay = SECOND / 20;
+    let send_heartbeats = async |volume: &Executor| loop {
+        let mut priority = SharedPriority::from(Priority::Control);
+        priority.pacing_deadline = Some(Instant::now());
+        drop(volume.execute(describe_call(&priority, true), || store.serve_request()).await);
+        sleep(SECOND).await;
+    };
+    let run_commit = async |(index, volume): (u32, &Executor)| {
+        sleep((5 + index) * SECOND).await;
+        let (started_at, commit) = (Instant::now(), (Priority::Control, true));
+        drop(execute_call(volume, commit, || store.serve_request()).await);
+        started_at.elapsed()
+    };
+    let mut durations = tokio::select! {
+        biased;
+        durations = join_all((0..).zip(&volumes).map(run_commit)) => durations,
+        _ = join_all(volumes.iter().map(send_heartbeats)) => unreachable!(),
+    };
+    durations.sort();
+    assert!(durations[54] < 5 * SECOND, "{durations:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn throttling_that_is_independent_of_the_rate_leaves_the_throughput() {
     let (store, volumes) = (ModelStore::new(1e9, 0.3), create_volumes(30));
     let expected_rate = run_volumes(&store, &volumes, Priority::Control, 60).await.1;
@@ -126,4 +186,19 @@ async fn waiting_is_no_outage_and_does_not_hide_one() {
     timeout(30 * SECOND, join_all(volumes.iter().map(read))).await.unwrap_err();
     assert!(volumes.iter().all(|volume| volume.health.get_metrics().failed_requests > 0));
     assert!(!volumes[0].get_limit_share(false).is_limited());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_outage_ends_the_limit_within_two_seconds() {
+    let (store, volumes) = (ModelStore::new(5.0, 0.0), create_volumes(60));
+    run_volumes(&store, &volumes, Priority::Control, 20).await;
+    assert!(volumes[0].get_limit_share(false).is_limited());
+    let sent_count = Cell::new(0);
+    let send = || {
+        sent_count.update(|count| count + 1);
+        pending::<crate::Result<()>>()
+    };
+    let read = |volume| execute_call(volume, (Priority::Control, false), send);
+    timeout(2 * SECOND, join_all(volumes.iter().map(read))).await.unwrap_err();
+    assert!(sent_count.get() >= 60 && !volumes[0].get_limit_share(false).is_limited());
 }

@@ -27,6 +27,7 @@ use tower::{BoxError, Service, ServiceExt, service_fn};
 use super::resolver::Resolver;
 use crate::StoreError;
 use crate::connection::RESOLVER_FILES;
+use crate::connection_limit::ConnectionGuard;
 
 /// The kernel otherwise accepts megabytes of an upload at once, which hides its progress.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -78,8 +79,11 @@ pub(super) fn build_connector(
 ) -> io::Result<(Connector, Option<HeaderValue>)> {
     let (connector, authorization) = add_route(build_tcp_connector(resolver), endpoint, ca_bundle)?;
     let limit_duration = |connecting| async {
+        let _guard = Some(ConnectionGuard::new());
         let describe_timeout = |_| format!("no connection within {CONNECT_TIMEOUT:?}");
-        timeout(CONNECT_TIMEOUT, connecting).await.map_err(describe_timeout)?
+        let result: Result<Stream, BoxError> =
+            timeout(CONNECT_TIMEOUT, connecting).await.map_err(describe_timeout)?;
+        result.map(|stream| Stream { _guard, ..stream })
     };
     Ok((Connector::new(connector.map_future(limit_duration)), authorization))
 }
@@ -182,7 +186,8 @@ where
     S: Service<Uri, Response: Io + 'static, Error: Into<BoxError>, Future: Send + 'static>,
     S: Clone + Send + Sync + 'static,
 {
-    let wrap_stream = |io: S::Response| Stream { io: Box::new(io), is_forward_proxy: false };
+    let wrap_stream =
+        |io: S::Response| Stream { io: Box::new(io), is_forward_proxy: false, _guard: None };
     Connector::new(connector.map_response(wrap_stream).map_err(Into::into))
 }
 
@@ -194,6 +199,8 @@ pub(super) struct Stream {
     io: Box<dyn Io>,
     /// Whether requests must name the endpoint in their request line.
     is_forward_proxy: bool,
+    /// Only the outermost layer of a connection has one.
+    _guard: Option<ConnectionGuard>,
 }
 
 impl Connection for Stream {

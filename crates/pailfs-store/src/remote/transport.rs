@@ -30,6 +30,7 @@ use super::body::MeteredBody;
 use super::connector::{CaBundle, ConnectionExpiry, Connector, build_connector};
 use super::resolver::Resolver;
 use crate::StoreError;
+use crate::connection_limit::has_excess_connections;
 use crate::progress::Transfer;
 
 /// S3 closes idle connections after about 20 s; reusing one at that moment fails a request.
@@ -37,6 +38,8 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A pool is replaced when it has answered no request for this long after one was sent. A failure of
 /// the server is no answer.
 const POOL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// While the process has too many connections, a pool of this age is replaced, which closes the idle ones.
+const MIN_POOL_AGE: Duration = Duration::from_millis(250);
 /// The HTTP client buffers 16 frames, so this size also bounds the bytes that it buffers.
 const UPLOAD_FRAME_BYTES: usize = 16 << 10;
 const USER_AGENT_VALUE: &str = concat!("pailfs/", env!("CARGO_PKG_VERSION"));
@@ -61,6 +64,17 @@ struct Pool {
     client: PooledClient,
     /// When the first request since the pool's last answer was sent.
     unanswered_since: Option<Instant>,
+    created_at: Instant,
+}
+
+impl Pool {
+    fn new(connector: &Connector) -> Self {
+        Self {
+            client: create_client(connector),
+            unanswered_since: None,
+            created_at: Instant::now(),
+        }
+    }
 }
 
 fn create_client(connector: &Connector) -> PooledClient {
@@ -90,7 +104,7 @@ impl Transport {
         let resolver = Resolver::default();
         let (connector, proxy_authorization) =
             build_connector(uri, self.ca_bundle.as_ref(), resolver.clone())?;
-        let pool = Mutex::new(Pool { client: create_client(&connector), unanswered_since: None });
+        let pool = Mutex::new(Pool::new(&connector));
         let route = Arc::new(Route { connector, resolver, proxy_authorization, pool });
         routes.insert(host, route.clone());
         Ok(route)
@@ -101,8 +115,10 @@ impl Route {
     /// Requests that are in flight on a replaced pool continue.
     fn get_pooled_client(&self) -> PooledClient {
         let mut pool = self.pool.lock();
-        if pool.unanswered_since.is_some_and(|time| time.elapsed() > POOL_REPLY_TIMEOUT) {
-            *pool = Pool { client: create_client(&self.connector), unanswered_since: None };
+        if pool.unanswered_since.is_some_and(|time| time.elapsed() > POOL_REPLY_TIMEOUT)
+            || has_excess_connections() && pool.created_at.elapsed() > MIN_POOL_AGE
+        {
+            *pool = Pool::new(&self.connector);
         }
         pool.unanswered_since.get_or_insert_with(Instant::now);
         pool.client.clone()
