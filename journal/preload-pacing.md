@@ -79,7 +79,7 @@ if they fit the downloads in flight, 128 MiB by default. That has a test, and wa
 ## Costs, and what stands in the way
 
 - A repair takes several times as long, and the affected chunks have one copy or none in the group for that time. So does the preload of an import that less than quadruples a volume.
-- A daemon that joins a warm group with an empty disk is cold, and its own requests compete with its preload, as in a cold start.
+- A daemon that joins a warm group with an empty disk was cold too, and [is now paced](bugs/joining-peer-preloads-at-full-speed.md).
 - A saturated machine hardly preloads, but still serves the others' preloads. Declining those would need a change of the peers' protocol.
 - The cost of a byte is unchanged. In the daemon it is spread over TLS, three copies, the hash and the page cache, and none that could go has over 5%.
 - Machines whose host steals a third of their cores exceeded 300 ms before the repair began, and pacing cannot help them.

@@ -166,6 +166,39 @@ def test_volume_leaves_and_joins_again_beside_another(store, create_volumes, sta
         wait_for_members(tenants, "b", 2)
 
 
+@pytest.mark.parametrize("is_earlier_version_first", [True, False])
+def test_earlier_and_newest_version_share_a_membership(
+    store,
+    create_tenants,  # noqa: F811
+    start_peer,
+    is_earlier_version_first,
+):
+    writers = create_tenants("writers", writer=True)
+    writers.create_volume("a")
+    [(old_version,)] = writers.execute("SELECT pailfs_version('a')")
+    rows = f"SELECT hash(range, 'a') AS id FROM range({ROW_COUNT})"
+    writers.execute(f"CREATE OR REPLACE TABLE a.items AS {rows}; CHECKPOINT a")
+    owner, client = start_peer("owner", ""), start_peer("client", "", [PEER_OPTION, *NO_CACHE])
+    attachments = [("old", {"at_version": old_version}), ("a", {})]
+    for tenants in (owner, client):
+        for alias, options in attachments if is_earlier_version_first else attachments[::-1]:
+            tenants.attach_volume("a", alias, **options)
+        assert len(tenants.list_daemon_pids(["old", "a"])) == 1
+    wait_for_preload(owner, "a")
+    for alias in ("old", "a"):
+        wait_for_members(client, alias, 2)
+    check_rows(client, "a")
+    assert get_peer_status(client, "a")["hits"] > 0
+
+    # The remaining open stores a record of its own, since it has used the other's membership.
+    first_alias, second_alias = ("old", "a") if is_earlier_version_first else ("a", "old")
+    store.reset_counters()
+    client.execute(f"DETACH {first_alias}")
+    wait_until(lambda: store.get_counters(operation="PutObject", key_contains="peers"))
+    wait_for_members(client, second_alias, 2)
+    wait_until(lambda: len(store.list_objects("a/peers/default/")) == 2)
+
+
 def test_stalled_records_of_one_volume_delay_no_other(store, create_volumes, start_peer):
     create_volumes("ab")
     owner = start_peer("owner", "ab")

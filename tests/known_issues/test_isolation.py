@@ -3,28 +3,15 @@
 import duckdb
 import pytest
 
-from e2e.peer_support import PEER_OPTION
-from e2e.support import wait_until
-from extension.attachments import CREATE_KEYS, KEY_COUNT, fetch_row, get_status
+from extension.attachments import CREATE_KEYS, KEY_COUNT, fetch_row
 from extension.test_other_volumes import fence_writer
 from known_issues.symptoms import (
     KNOWN_ISSUE,
     check_completion,
     report_matching_error,
-    report_symptom_if,
 )
 
 pytestmark = KNOWN_ISSUE
-
-
-def test_reader_has_peers_beside_a_reader_of_an_earlier_version(writer, attach):
-    old_version = writer.version
-    writer.execute("INSERT INTO items VALUES (1)")
-    old_reader = attach("reader", at_version=old_version, mount_options=PEER_OPTION)
-    wait_until(lambda: get_status(old_reader)["daemon"]["peers"])
-    status = get_status(attach("reader", mount_options=PEER_OPTION))["daemon"]
-    assert status["pid"] == get_status(old_reader)["daemon"]["pid"]
-    report_symptom_if(status["peers"] is None, "the reader of the newest version has no peers")
 
 
 def test_timeout_ends_the_wait_for_a_block_that_another_query_reads(store, attach, pool):

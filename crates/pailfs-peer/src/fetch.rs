@@ -84,7 +84,7 @@ impl PeerGroup {
             is_awaited.then_some(task)
         };
         let others = join_all(self.list_reachable_members().into_iter().filter_map(ask_owner));
-        let own = self.cache.preload_version(version, self.get_ownership());
+        let own = self.preload_own_share(version);
         drop(timeout(PRELOAD_TIMEOUT, join(others, own)).await);
     }
 

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use pailfs_store::{Platform, Store, StoreError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -98,7 +98,9 @@ pub struct PeerGroup {
     pub(crate) volume_tag: VolumeTag,
     pub(crate) records: Records,
     pub(crate) members: Mutex<Members>,
-    pub(crate) cache: Arc<dyn LocalCache>,
+    cache: Arc<dyn LocalCache>,
+    /// The caches of the other opens of the prefix in this process.
+    added_caches: Mutex<Vec<Weak<dyn LocalCache>>>,
     pub(crate) counters: Counters,
     pub(crate) last_notice: LastNotice,
     pub(crate) shutdown: CancellationToken,
@@ -137,6 +139,7 @@ impl PeerGroup {
             records: Records::new(store.clone(), &node.group_name, own_record),
             members: Mutex::default(),
             cache,
+            added_caches: Mutex::default(),
             counters: Counters::default(),
             last_notice: LastNotice::default(),
             shutdown: CancellationToken::new(),
@@ -150,6 +153,36 @@ impl PeerGroup {
         let refresh = group.clone().refresh_periodically(node.refresh_interval, report_refresh);
         drop(group.spawn_task(refresh));
         Some(group)
+    }
+
+    /// Returns the membership that another open of the same prefix has, unless it is ending.
+    pub fn find_group(config: &GroupConfig) -> Option<Arc<Self>> {
+        let group = config.node.get_group(&VolumeTag::compute(&config.prefix));
+        group.filter(|group| !group.has_ended())
+    }
+
+    /// Whether the membership has stopped serving, which is permanent.
+    pub fn has_ended(&self) -> bool {
+        self.shutdown.is_cancelled()
+    }
+
+    /// Also serves `cache`, until it is dropped.
+    pub fn add_cache(&self, cache: Weak<dyn LocalCache>) {
+        let mut caches = self.added_caches.lock();
+        caches.retain(|cache| cache.strong_count() > 0);
+        caches.push(cache);
+    }
+
+    pub(crate) fn list_caches(&self) -> Vec<Arc<dyn LocalCache>> {
+        let added_caches = self.added_caches.lock();
+        added_caches.iter().filter_map(Weak::upgrade).chain([self.cache.clone()]).collect()
+    }
+
+    /// Downloads this member's share of `version` into each of its caches.
+    pub(crate) async fn preload_own_share(&self, version: u64) {
+        let (caches, ownership) = (self.list_caches(), self.get_ownership());
+        join_all(caches.iter().map(|cache| cache.preload_version(version, ownership.clone())))
+            .await;
     }
 
     /// Runs `task` in the background, where a panic ends only this volume. The result is `None` if the

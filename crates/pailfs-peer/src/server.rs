@@ -172,17 +172,19 @@ impl PeerGroup {
             Some(Request::GetValue(hash)) => self.serve_value(hash, false).await,
             Some(Request::GetCompressedValue(hash)) => self.serve_value(hash, true).await,
             Some(Request::Preload(version)) => {
-                self.cache.preload_version(version, self.get_ownership()).await;
+                self.preload_own_share(version).await;
                 create_reply(StatusCode::OK, Bytes::new())
             }
         }
     }
 
     async fn serve_value(&self, hash: ValueHash, may_compress: bool) -> Response<Full<Bytes>> {
-        let Some(value) = self.cache.read_value(hash, may_compress).await else {
-            return create_reply(StatusCode::NOT_FOUND, Bytes::new());
-        };
-        self.counters.served_values.fetch_add(1, Relaxed);
-        create_reply(StatusCode::OK, value)
+        for cache in self.list_caches() {
+            if let Some(value) = cache.read_value(hash, may_compress).await {
+                self.counters.served_values.fetch_add(1, Relaxed);
+                return create_reply(StatusCode::OK, value);
+            }
+        }
+        create_reply(StatusCode::NOT_FOUND, Bytes::new())
     }
 }

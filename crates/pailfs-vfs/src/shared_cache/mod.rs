@@ -12,7 +12,8 @@ mod share;
 mod source;
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use owner::Owner;
@@ -57,6 +58,8 @@ pub struct SharedCache {
     config: GroupConfig,
     owner: Arc<Owner>,
     source: OnceLock<Arc<Source>>,
+    /// False while `source` uses the membership of another open of the same URL in this daemon.
+    is_member: AtomicBool,
     share_status: Mutex<ShareStatus>,
     shutdown: CancellationToken,
 }
@@ -116,6 +119,7 @@ impl SharedCache {
             config,
             owner: Arc::new(Owner::new(volume)),
             source: OnceLock::new(),
+            is_member: AtomicBool::new(false),
             share_status: Mutex::default(),
             shutdown: CancellationToken::new(),
         })
@@ -124,8 +128,9 @@ impl SharedCache {
     /// Joins the group once `get_role` returns a role: a record under the URL of a volume that does
     /// not exist yet would prevent its creation. Leaves it when that role stops advancing.
     pub fn start_sharing(self: &Arc<Self>, get_role: impl Fn() -> Option<Role> + Send + 'static) {
-        get_role()
-            .as_ref()
+        let role = get_role();
+        self.owner.set_role(role.clone());
+        role.as_ref()
             .and_then(find_current_snapshot)
             .and_then(|snapshot| self.join_once(&snapshot));
         let cache = self.clone();
@@ -136,7 +141,11 @@ impl SharedCache {
                 cache.owner.set_role(role.clone());
                 match (&role, cache.source.get()) {
                     (Some(Role::Reader(snapshots)), Some(source)) => {
-                        notice_task.get_or_insert_with(|| cache.start_notices(source, snapshots));
+                        let group = source.get_group();
+                        notice_task.take_if(|(task_group, _)| !Arc::ptr_eq(task_group, &group));
+                        notice_task.get_or_insert_with(|| {
+                            (group.clone(), cache.start_notices(group, snapshots))
+                        });
                     }
                     _ => notice_task = None,
                 }
@@ -157,25 +166,36 @@ impl SharedCache {
     }
 
     /// Exchanges notices until the result is dropped.
-    fn start_notices(&self, source: &Arc<Source>, snapshots: &Arc<SnapshotSet>) -> DropGuard {
-        let (source, snapshots, end) =
-            (source.clone(), snapshots.clone(), CancellationToken::new());
-        let task = async move { notices::exchange_notices(&source.group, &snapshots).await };
+    fn start_notices(&self, group: Arc<PeerGroup>, snapshots: &Arc<SnapshotSet>) -> DropGuard {
+        let (snapshots, end) = (snapshots.clone(), CancellationToken::new());
+        let task = async move { notices::exchange_notices(&group, &snapshots).await };
         self.volume.spawn_task(&end, task);
         end.drop_guard()
     }
 
-    /// Returns `None` while another open of the same URL in this daemon is the member.
+    /// Joins the group, or uses the membership of another open of the same URL in this daemon until that
+    /// one leaves. Returns `None` while it is leaving.
     fn join_once(&self, snapshot: &Snapshot) -> Option<&Arc<Source>> {
-        self.source.get().or_else(|| {
-            let volume = self.volume.clone();
-            let group = PeerGroup::join_group(&self.config, self.owner.clone(), move |outcome| {
-                volume.record_outcome("peer_membership", outcome);
-            })?;
-            let source = Arc::new(Source::new(group, snapshot.get_manifest()));
-            self.volume.set_peer_source(&source);
-            Some(self.source.get_or_init(|| source))
-        })
+        if let Some(source) = self.source.get()
+            && (self.is_member.load(Relaxed) || !source.get_group().has_ended())
+        {
+            return Some(source);
+        }
+        let volume = self.volume.clone();
+        let own_group = PeerGroup::join_group(&self.config, self.owner.clone(), move |outcome| {
+            volume.record_outcome("peer_membership", outcome);
+        });
+        let is_member = own_group.is_some();
+        let group = own_group.or_else(|| PeerGroup::find_group(&self.config))?;
+        if !is_member && !self.owner.has_stored_version() {
+            group.add_cache(Arc::downgrade(&self.owner) as Weak<_>);
+        }
+        let create_source = || Arc::new(Source::new(group.clone(), snapshot.get_manifest()));
+        let source = self.source.get_or_init(create_source);
+        source.set_group(group);
+        self.is_member.store(is_member, Relaxed);
+        self.volume.set_peer_source(source);
+        Some(source)
     }
 
     /// Follows `snapshot` and the members, and preloads one batch. Returns whether more remain.
@@ -185,16 +205,20 @@ impl SharedCache {
         snapshot: &Snapshot,
     ) -> pailfs_engine::Result<bool> {
         let Some(source) = self.join_once(snapshot) else { return Ok(false) };
+        // The share of an earlier version would displace that of the member's version.
+        if !self.is_member.load(Relaxed) && self.owner.has_stored_version() {
+            return Ok(false);
+        }
         let files = list_shared_files(&Namespace::decode(snapshot.get_manifest())?);
         snapshot.check_lease()?;
-        share.update_selection(snapshot, files, source.group.get_ownership()).await?;
+        share.update_selection(snapshot, files, source).await?;
         *self.share_status.lock() = share.get_status();
         share.preload_batch(snapshot, self.owner.has_requests()).await
     }
 
     /// Returns `None` before the group is joined.
     pub fn get_status(&self) -> Option<PeerStatus> {
-        let group = self.source.get()?.group.get_status();
+        let group = self.source.get()?.get_group().get_status();
         Some(PeerStatus { group, share: *self.share_status.lock() })
     }
 
@@ -206,8 +230,8 @@ impl SharedCache {
 
     async fn leave_group(&self) {
         self.owner.set_role(None);
-        if let Some(source) = self.source.get() {
-            source.group.leave_group().await;
+        if let Some(source) = self.source.get().filter(|_| self.is_member.load(Relaxed)) {
+            source.get_group().leave_group().await;
         }
     }
 }

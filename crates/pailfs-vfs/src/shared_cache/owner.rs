@@ -64,6 +64,12 @@ impl Owner {
         *self.role.lock() = role;
     }
 
+    /// Whether the role shows a named snapshot or an earlier version, and so never advances.
+    pub fn has_stored_version(&self) -> bool {
+        let Some(Role::Reader(snapshots)) = &*self.role.lock() else { return false };
+        snapshots.get_reader().get_head().confirmed_at == Duration::MAX
+    }
+
     /// Whether a local client or a peer has recently used this daemon.
     pub fn has_requests(&self) -> bool {
         let is_idle =

@@ -6,11 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_engine::{CachePriority, Priority, Result, Snapshot};
+use futures::future::join_all;
+use pailfs_engine::{CachePriority, ChunkKey, Priority, Result, Snapshot};
 use pailfs_peer::{COPY_COUNT, Ownership};
 use serde::{Deserialize, Serialize};
 
 use super::preload::{OwnedChunk, Preload, list_keys, sum_lengths};
+use super::source::Source;
 use super::{find_run, get_run_id, get_run_salt};
 use crate::FileRecord;
 
@@ -24,6 +26,9 @@ const SELECTION_PAUSE_FACTOR: u32 = 4;
 /// A share is cold if less than this fraction of it is cached. The loss of half of the members leaves
 /// about half of it cached.
 const COLD_SHARE_DIVISOR: u64 = 4;
+/// The group is warm if the peers deliver `MIN_WARM_SAMPLE_COUNT` of this many missing first copies.
+const WARM_SAMPLE_COUNT: usize = 16;
+const MIN_WARM_SAMPLE_COUNT: usize = 14;
 const LOOKUP_BATCH_SIZE: usize = 1024;
 
 /// The progress of an owner's preload, in bytes of the files.
@@ -56,8 +61,8 @@ pub(super) struct Share {
     share_bytes: u64,
     retained_bytes: u64,
     preload: Preload,
-    /// Whether the share has been cold since it was last complete. Requests then wait for the store
-    /// until the preload ends, so it runs at full speed.
+    /// Whether the share has been cold, in a group that is not warm, since it was last complete. Requests
+    /// then wait for the store until the preload ends, so it runs at full speed.
     is_cold: bool,
 }
 
@@ -85,6 +90,19 @@ async fn list_owned_chunks(inputs: &Inputs) -> (Vec<OwnedChunk>, u64) {
     (copies.into_iter().flatten().take(inputs.max_chunk_count).collect(), share_bytes)
 }
 
+/// Whether the peers have the first copies among `missing`. The samples span the whole share, since a peer
+/// that has started just before this one has only its beginning.
+async fn is_group_warm<F: Future<Output = bool>>(
+    missing: &VecDeque<OwnedChunk>,
+    is_delivered: impl Fn(ChunkKey) -> F,
+) -> bool {
+    let first_copy_count = missing.partition_point(|chunk| chunk.is_first_copy);
+    let Some(last_index) = first_copy_count.checked_sub(1) else { return false };
+    let get_key = |index| missing[last_index * index / WARM_SAMPLE_COUNT].key;
+    let results = join_all((1..=WARM_SAMPLE_COUNT).map(get_key).map(is_delivered)).await;
+    results.into_iter().filter(|&is_delivered| is_delivered).count() >= MIN_WARM_SAMPLE_COUNT
+}
+
 impl Share {
     pub fn get_status(&self) -> ShareStatus {
         let Self { share_bytes, retained_bytes, .. } = *self;
@@ -92,13 +110,14 @@ impl Share {
         ShareStatus { share_bytes, retained_bytes, preloaded_bytes }
     }
 
-    /// Selects and retains the share of `files` under `ownership`, if that is due.
+    /// Selects and retains the share of `files` in the group of `source`, if that is due.
     pub async fn update_selection(
         &mut self,
         snapshot: &Snapshot,
         files: Vec<FileRecord>,
-        ownership: Arc<Ownership>,
+        source: &Source,
     ) -> Result<()> {
+        let ownership = source.get_group().get_ownership();
         let (volume, now) = (snapshot.get_volume(), snapshot.get_volume().get_time());
         self.observed.take_if(|(observed, _)| *observed != ownership);
         let (_, observed_at) = self.observed.get_or_insert((ownership.clone(), now));
@@ -126,12 +145,18 @@ impl Share {
             }
         }
         volume.set_retained_chunks(CachePriority::PeerShare, hashes);
-        (self.share_bytes, self.retained_bytes) = (share_bytes, sum_lengths(&retained));
+        self.selection_duration = (volume.get_time() - now).min(REPAIR_INTERVAL);
+        let retained_bytes = sum_lengths(&retained);
+        if !self.is_cold
+            && retained_bytes - sum_lengths(&pending) < retained_bytes / COLD_SHARE_DIVISOR
+        {
+            let is_delivered = |key| source.is_chunk_delivered(snapshot, key);
+            self.is_cold = source.get_group().get_status().member_count == 1
+                || !is_group_warm(&pending, is_delivered).await;
+        }
+        (self.share_bytes, self.retained_bytes) = (share_bytes, retained_bytes);
         self.preload.set_missing_chunks(pending);
-        self.is_cold |=
-            self.get_status().preloaded_bytes < self.retained_bytes / COLD_SHARE_DIVISOR;
         (self.selected, self.selected_at) = (inputs, volume.get_time());
-        self.selection_duration = (self.selected_at - now).min(REPAIR_INTERVAL);
         Ok(())
     }
 
@@ -140,5 +165,34 @@ impl Share {
     pub async fn preload_batch(&mut self, snapshot: &Snapshot, has_requests: bool) -> Result<bool> {
         self.is_cold &= self.preload.get_missing_bytes() > 0;
         self.preload.run_step(snapshot, has_requests && !self.is_cold).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use pailfs_engine::FileId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_group_is_warm_only_if_it_has_first_copies_throughout_the_share() {
+        let create_chunk = |index| {
+            let key = ChunkKey { file_id: FileId(1), index };
+            OwnedChunk { key, length: 1, is_first_copy: index < 1000 }
+        };
+        for (missing, cached, expected) in [
+            (0..2000, 0..1000, true),
+            (0..2000, 0..950, true),
+            (0..2000, 0..750, false),
+            (0..2000, 1000..2000, false),
+            (1000..2000, 0..2000, false),
+            (0..1, 0..1, true),
+        ] {
+            let chunks = missing.clone().map(create_chunk).collect();
+            let is_warm = is_group_warm(&chunks, |key| ready(cached.contains(&key.index))).await;
+            assert_eq!(is_warm, expected, "missing={missing:?} cached={cached:?}");
+        }
     }
 }

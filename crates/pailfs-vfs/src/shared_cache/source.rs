@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use pailfs_engine::format::{ChunkRef, HashSeed, Manifest, VolumeId, decode_chunk};
-use pailfs_engine::{ChunkKey, FileId, PeerSource, SharedPriority, Snapshot, Version};
+use pailfs_engine::{ChunkKey, FileId, PeerSource, Priority, SharedPriority, Snapshot, Version};
 use pailfs_peer::PeerGroup;
 use pailfs_peer::protocol::Request;
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use crate::Namespace;
 const MIN_COMPRESSION_RATIO: u32 = 2;
 
 pub(super) struct Source {
-    pub group: Arc<PeerGroup>,
+    group: Mutex<Arc<PeerGroup>>,
     volume_id: VolumeId,
     hash_seed: HashSeed,
     state: Mutex<State>,
@@ -46,7 +46,24 @@ struct State {
 impl Source {
     pub fn new(group: Arc<PeerGroup>, manifest: &Manifest) -> Self {
         let Manifest { volume_id, hash_seed, .. } = *manifest;
-        Self { group, volume_id, hash_seed, state: Mutex::default() }
+        Self { group: Mutex::new(group), volume_id, hash_seed, state: Mutex::default() }
+    }
+
+    pub fn get_group(&self) -> Arc<PeerGroup> {
+        self.group.lock().clone()
+    }
+
+    pub fn set_group(&self, group: Arc<PeerGroup>) {
+        *self.group.lock() = group;
+    }
+
+    /// Whether a peer delivers the chunk `key` of `snapshot`. The chunk is not cached.
+    pub async fn is_chunk_delivered(&self, snapshot: &Snapshot, key: ChunkKey) -> bool {
+        // This records which files have owners.
+        self.find_preload(snapshot, &[]);
+        let chunks = snapshot.find_chunks(&[key], Priority::Background).await;
+        let Ok(&[Some(chunk)]) = chunks.as_deref() else { return false };
+        self.fetch_chunk(key, &chunk, &Priority::Background.into()).await.is_some()
     }
 
     /// Starts the preload of the checkpoint of `snapshot`, if it is new. Returns the end of the
@@ -63,9 +80,8 @@ impl Source {
             if checkpoint_keys != state.checkpoint_keys {
                 (state.checkpoint_keys, state.checkpoint_version) = (checkpoint_keys, version);
                 state.preload_end = CancellationToken::new();
-                let (group, end_guard) =
-                    (self.group.clone(), state.preload_end.clone().drop_guard());
-                drop(self.group.spawn_task(async move {
+                let (group, end_guard) = (self.get_group(), state.preload_end.clone().drop_guard());
+                drop(self.get_group().spawn_task(async move {
                     tracing::debug!(%version, "asking the owners to preload a checkpoint");
                     group.preload_version(version.0).await;
                     tracing::debug!(%version, "the wait for the owners has ended");
@@ -112,7 +128,7 @@ impl PeerSource for Source {
                 is_shared.then(|| get_run_id(state.run_salt, key))?
             };
             let request = (request, chunk.length as usize);
-            self.group.fetch_value(run_id, request, priority, decode).await
+            self.get_group().fetch_value(run_id, request, priority, decode).await
         })
     }
 }
