@@ -92,7 +92,7 @@ def restrict_instance(root: duckdb.DuckDBPyConnection, options: Options) -> None
 
 
 def _get_thread_count(root: duckdb.DuckDBPyConnection) -> int:
-    return int(fetch_value(root, "current_setting('threads')"))
+    return int(fetch_value(root, "system.main.current_setting('threads')"))
 
 
 def _list_restrictions(root: duckdb.DuckDBPyConnection, options: Options) -> list[tuple[str, bool]]:
@@ -102,5 +102,5 @@ def _list_restrictions(root: duckdb.DuckDBPyConnection, options: Options) -> lis
         for name, default in _RESTRICTIONS.items()
         if name in options.config
         and parse_boolean(root, options.config[name]) != default
-        and fetch_value(root, f"current_setting('{name}')") == default
+        and fetch_value(root, f"system.main.current_setting('{name}')") == default
     ]

@@ -4,7 +4,8 @@ They may if no value or check depends on the transaction, as `now()` does, or on
 a temporary table or a variable does, and if nothing remains of an attempt that is rolled back, as a
 call of `nextval` does. In doubt, each statement commits alone.
 
-Queries here use relations, because another thread can replace the result of `execute`.
+Queries here use relations, because another thread can replace the result of `execute`. They
+qualify each function and use no syntax that calls one, because a user's macro can hide it.
 """
 
 import re
@@ -48,19 +49,24 @@ _CLOCK_FUNCTION_PATTERN = re.compile(rf"\b(?:{_CLOCK_FUNCTION})\b", re.IGNORECAS
 # Has a NULL for each trigger and each temporary object that can apply, and if no table matches.
 _HIDDEN_EXPRESSIONS_QUERY = """
     WITH table_columns AS (
-        FROM duckdb_columns() WHERE lower(table_name) = lower({table}) AND CASE
-            WHEN {qualifier} = '' THEN in_search_path(database_name, schema_name)
-            ELSE lower({qualifier}) IN (lower(database_name), lower(schema_name)) END
+        FROM system.main.duckdb_columns()
+        WHERE system.main.lower(table_name) = system.main.lower({table}) AND CASE
+            WHEN {qualifier} = '' THEN system.main.in_search_path(database_name, schema_name)
+            ELSE system.main.lower({qualifier})
+                IN (system.main.lower(database_name), system.main.lower(schema_name)) END
     ), expressions AS (
         SELECT column_default AS text FROM table_columns WHERE column_default IS NOT NULL
-        UNION ALL SELECT expression FROM duckdb_constraints()
+        UNION ALL SELECT expression FROM system.main.duckdb_constraints()
             WHERE expression IS NOT NULL AND table_oid IN (SELECT table_oid FROM table_columns)
     )
     FROM expressions
-    UNION ALL SELECT NULL FROM table_columns HAVING coalesce(bool_or(database_name = 'temp'), true)
-    UNION ALL SELECT NULL FROM duckdb_types(), (FROM expressions UNION ALL SELECT {rest})
-        WHERE database_name = 'temp' AND NOT internal AND contains(lower(text), lower(type_name))
-    UNION ALL SELECT NULL FROM duckdb_triggers()"""
+    UNION ALL SELECT NULL FROM table_columns
+        HAVING coalesce(system.main.bool_or(database_name = 'temp'), true)
+    UNION ALL SELECT NULL
+        FROM system.main.duckdb_types(), (FROM expressions UNION ALL SELECT {rest})
+        WHERE database_name = 'temp' AND NOT internal
+            AND system.main.contains(system.main.lower(text), system.main.lower(type_name))
+    UNION ALL SELECT NULL FROM system.main.duckdb_triggers()"""
 # The functions that syntax calls without their name and a parenthesis, as `current_user`, `[]`,
 # `IN`, `INTERVAL` and the operators do.
 _IMPLICIT_FUNCTION = (
@@ -70,16 +76,18 @@ _IMPLICIT_FUNCTION = (
 )
 # A macro, which can be temporary and can hide a built-in function, has no stability.
 _UNSTABLE_FUNCTIONS_QUERY = f"""
-    SELECT 1 FROM duckdb_functions() WHERE function_type IN ('scalar', 'macro')
+    SELECT 1 FROM system.main.duckdb_functions() WHERE function_type IN ('scalar', 'macro')
         AND stability IS DISTINCT FROM 'CONSISTENT'
-        AND (lower(function_name) IN [{{names}}] OR function_type = 'macro' AND NOT internal
-            AND regexp_full_match(lower(function_name), '{_IMPLICIT_FUNCTION}'))"""
+        AND (system.main.lower(function_name) IN ({{names}})
+            OR function_type = 'macro' AND NOT internal AND system.main.regexp_full_match(
+                system.main.lower(function_name), '{_IMPLICIT_FUNCTION}'))"""
 # The rest of an INSERT whose syntax calls no function.
 _PLAIN_VALUES_PATTERN = re.compile(
     r"\s*(?:\([^()]*\)\s*)?values\s*\((?:[\s,?]|\$\w++)*\)[\s;]*", re.IGNORECASE
 )
+_TRANSACTION_ID_QUERY = "SELECT system.main.txid_current()"
 # `schema` follows from `search_path`.
-_SETTINGS_QUERY = "SELECT name, value FROM duckdb_settings() WHERE name != 'schema'"
+_SETTINGS_QUERY = "SELECT name, value FROM system.main.duckdb_settings() WHERE name != 'schema'"
 # DuckDB rounds a size when it shows it, so its copy can be slightly smaller. No size changes a row.
 _SIZE_PATTERN = re.compile(r"\d+\.\d [KMGTP]iB")
 
@@ -91,7 +99,7 @@ def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) 
         return False
     # Replaces an unfinished result, beside which DuckDB refuses a relation, with a complete one.
     connection.executemany("SELECT ?", [[0]])
-    transaction_ids = [connection.sql("SELECT txid_current()").fetchall() for _ in range(2)]
+    transaction_ids = [connection.sql(_TRANSACTION_ID_QUERY).fetchall() for _ in range(2)]
     if transaction_ids[0] == transaction_ids[1]:
         return False
     rows = connection.sql(
@@ -138,7 +146,7 @@ def _are_deterministic(connection: duckdb.DuckDBPyConnection, expressions: list[
     if _CLOCK_FUNCTION_PATTERN.search(text):
         return False
     names = {quote_string(_unquote_name(name).lower()) for name in _CALL_PATTERN.findall(text)}
-    query = _UNSTABLE_FUNCTIONS_QUERY.format(names=", ".join(names))
+    query = _UNSTABLE_FUNCTIONS_QUERY.format(names=", ".join(names) or "NULL")
     return not connection.sql(query).fetchall()
 
 

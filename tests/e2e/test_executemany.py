@@ -266,6 +266,28 @@ def test_syntax_calls_only_the_macros_that_split_a_batch():
     connection.execute(f"SELECT {', '.join(IMPLICIT_CALLS)}")
 
 
+def test_batch_is_planned_without_the_macros_of_the_user(open_writer):
+    writer = open_writer().execute("CREATE TABLE t (id INT CHECK (abs(id) >= 0), name TEXT)")
+    query = "SELECT DISTINCT function_name, function_type LIKE 'table%' FROM duckdb_functions()"
+    # No call matches these parameters.
+    statements = [
+        f'CREATE TEMP MACRO IF NOT EXISTS "{name}"(a, b, c, d, e, f, g) AS '
+        + ("TABLE SELECT 0" if is_table else "0")
+        for name, is_table in sorted(writer.execute(query).fetchall())
+        if name != "abs"
+    ]
+    writer.execute("; ".join(statements))
+    writer.executemany("INSERT INTO t VALUES (?, ?)", ROWS)
+    assert writer.execute("FROM t ORDER BY id").fetchall() == ROWS
+
+
+def test_macro_named_lower_does_not_hide_a_check(open_writer):
+    setup = """CREATE MACRO lower(bounds) AS bounds[1]; SET VARIABLE max_id = 1;
+        CREATE TABLE items (id INT CHECK (id <= getvariable('max_id')))"""
+    case = setup, "INSERT INTO items VALUES (?)", [[1], [2]], "FROM items"
+    assert run_case(open_writer(), *case) == run_case(duckdb.connect(), *case)
+
+
 def test_qualified_table_and_keyword_parameters_do_not_split_a_batch(open_writer):
     writer = open_writer().execute("CREATE TABLE t (id INT, created_at TIMESTAMPTZ DEFAULT now())")
     writer.execute("CREATE SCHEMA staging; CREATE TABLE staging.t (id INT, name TEXT)")
