@@ -43,6 +43,8 @@ _EXPRESSION_PATTERN = re.compile(
     rf"|\b(?:{_CLOCK_FUNCTION}|select|from|table|using|returning)\b",
     re.IGNORECASE,
 )
+# A row that the transaction has inserted or moved has a provisional `rowid`.
+_ROW_ID_PATTERN = re.compile(r"\browid\b(?!\"?\s*=\s*(?:\?|\$\w+)[\s;]*$)", re.IGNORECASE)
 _CALL_PATTERN = re.compile(rf"({_NAME})\s*\(")
 _CLOCK_FUNCTION_PATTERN = re.compile(rf"\b(?:{_CLOCK_FUNCTION})\b", re.IGNORECASE)
 # The defaults, generated columns and checks of each table that the statement's name can select.
@@ -95,7 +97,7 @@ _SIZE_PATTERN = re.compile(r"\d+\.\d [KMGTP]iB")
 def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) -> bool:
     """Returns true only for a plain INSERT, UPDATE or DELETE outside a transaction."""
     match = _STATEMENT_PATTERN.fullmatch(query) if isinstance(query, str) else None
-    if match is None or _has_expression(match["rest"]):
+    if match is None or _has_expression(match["rest"]) or _ROW_ID_PATTERN.search(match["rest"]):
         return False
     # Replaces an unfinished result, beside which DuckDB refuses a relation, with a complete one.
     connection.executemany("SELECT ?", [[0]])

@@ -281,6 +281,27 @@ def test_batch_is_planned_without_the_macros_of_the_user(open_writer):
     assert writer.execute("FROM t ORDER BY id").fetchall() == ROWS
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "UPDATE t SET id = id + 10, value = rowid WHERE id = ?",
+        'UPDATE t SET id = id + 10, value = t."ROWID" WHERE id = ?',
+    ],
+)
+def test_stored_row_id_is_that_of_a_committed_row(open_writer, query):
+    setup = "CREATE TABLE t (id INT PRIMARY KEY, value BIGINT); INSERT INTO t VALUES (1, 0)"
+    case = setup, query, [[1], [11]], "FROM t"
+    assert run_case(open_writer(), *case) == run_case(duckdb.connect(), *case)
+
+
+def test_filter_on_a_row_id_does_not_split_a_batch(open_writer):
+    writer = open_writer().execute("CREATE TABLE t AS FROM range(40)")
+    version = writer.version
+    writer.executemany("DELETE FROM t WHERE rowid = ?", [[index] for index in range(1, 40)])
+    assert writer.execute("FROM t").fetchall() == [(0,)]
+    assert 1 <= writer.version - version < 10
+
+
 def test_macro_named_lower_does_not_hide_a_check(open_writer):
     setup = """CREATE MACRO lower(bounds) AS bounds[1]; SET VARIABLE max_id = 1;
         CREATE TABLE items (id INT CHECK (id <= getvariable('max_id')))"""
