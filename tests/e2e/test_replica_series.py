@@ -7,7 +7,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import run_expecting_error
+from e2e.commands import generate_database_bytes, run_expecting_error, run_successfully
 from e2e.replication import assert_refusal, insert_row
 from e2e.support import count_rows, get_daemon_pid, wait_until
 
@@ -73,6 +73,57 @@ def test_reader_follows_a_replica_to_a_source_with_higher_versions(regions, writ
     )
     assert "files that its follower has replaced" in message
     assert count_rows(regions.open_reader(at_version=second_version)) > 1
+
+
+def import_file(regions, name, path, seed):
+    path.write_bytes(generate_database_bytes(1, seed))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PAILFS_PROFILE", name)
+        run_successfully("import", path, regions.urls[name])
+    return regions.get_status(name)["version"]
+
+
+def replicate_newest_version(regions, *options, source="east", target="west"):
+    follower = regions.start_follower(*options, source=source, target=target)
+    follower.wait_for_version(regions.get_status(source)["version"])
+    follower.stop()
+
+
+@pytest.mark.parametrize("source_kind", ["promoted replica", "copy"])
+def test_replica_of_a_derived_source_reads_no_version_of_its_previous_source(
+    regions, tmp_path, source_kind
+):
+    """The new source has left the series in which it and the previous one have both begun."""
+    replica_url, path = regions.urls["west"], tmp_path / "x.duckdb"
+    version = import_file(regions, "east", path, seed=0)
+    replicate_newest_version(regions)
+    regions.urls = {name: store.get_url("second") for name, store in regions.stores.items()}
+    assert import_file(regions, "west", path, seed=1) == version
+    if source_kind == "copy":
+        regions.run_command("copy", regions.urls["east"], "--target-profile=east")
+    else:
+        replicate_newest_version(regions, source="west", target="east")
+        regions.promote_replica("east")
+    regions.urls["west"] = replica_url
+    replicate_newest_version(regions, "--replace")
+    message = regions.run_command("verify", f"--at-version={version}", run=run_expecting_error)
+    assert "files that its follower has replaced" in message
+
+
+def test_replica_keeps_the_versions_from_which_its_new_source_was_promoted(regions, tmp_path):
+    replica_url = regions.urls["west"]
+    version = import_file(regions, "east", tmp_path / "x.duckdb", seed=0)
+    replicate_newest_version(regions)
+    first_url, regions.urls["west"] = regions.urls["east"], regions.stores["west"].get_url("second")
+    replicate_newest_version(regions)
+    regions.promote_replica()
+    # The first source fails back, so its own numbers of the first series stay readable too.
+    replicate_newest_version(regions, source="west", target="east")
+    regions.promote_replica("east")
+    regions.urls = {"east": first_url, "west": replica_url}
+    replicate_newest_version(regions)
+    for name in regions.urls:
+        assert "is intact" in regions.run_command("verify", f"--at-version={version}", name=name)
 
 
 def test_staleness_refers_to_the_source_from_the_takeover_on(regions, writer):

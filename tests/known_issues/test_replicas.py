@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from e2e.commands import generate_database_bytes, run_successfully
 from e2e.replication import insert_row
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
 from e2e.test_promotion import switch_to
@@ -76,36 +75,3 @@ def test_follower_of_a_failback_that_first_restarts_in_a_drill_is_refused(region
 
 def is_replica(regions, name):
     return regions.get_status(name)["replica_of"] is not None
-
-
-def copy_imported_file(regions, directory, seed, source, target):
-    """Creates `source` with one file, and copies it to `target`. Returns its version."""
-    (path := directory / "x.duckdb").write_bytes(generate_database_bytes(1, seed))
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PAILFS_PROFILE", source)
-        run_successfully("import", path, regions.urls[source])
-    version = regions.get_status(source)["version"]
-    follower = regions.start_follower(source=source, target=target)
-    follower.wait_for_version(version)
-    follower.stop()
-    return version
-
-
-@pytest.mark.emulator_only
-def test_replica_of_a_promoted_source_reads_no_version_of_its_previous_source(regions, tmp_path):
-    replica_url = regions.urls["west"]
-    version = copy_imported_file(regions, tmp_path, 0, "east", "west")
-    regions.urls = {name: store.get_url("second") for name, store in regions.stores.items()}
-    assert copy_imported_file(regions, tmp_path, 1, "west", "east") == version
-    regions.promote_replica("east")
-    regions.urls["west"] = replica_url
-    regions.start_follower("--replace").wait_for_version(regions.get_status("east")["version"])
-
-    def export_version(name):
-        regions.run_command("export", tmp_path / name, f"--at-version={version}", name=name)
-        return (tmp_path / name / "x.duckdb").read_bytes()
-
-    assert export_version("east") == generate_database_bytes(1, 1)
-    content = export_version("west")
-    report_symptom_if(content == generate_database_bytes(1, 0), "it has the previous source's file")
-    assert content == generate_database_bytes(1, 1)

@@ -64,6 +64,10 @@ pub struct SourceCommit {
     /// source, which can use their numbers again.
     #[prost(fixed64, optional, tag = "10")]
     pub series_id: Option<u64>,
+    /// The source's [`Manifest::find_root_volume_id`], if `version` is beyond the first series. Followers of
+    /// earlier releases store none.
+    #[prost(fixed64, optional, tag = "11")]
+    pub root_volume_id: Option<u64>,
 }
 
 impl SourceCommit {
@@ -183,16 +187,30 @@ impl Manifest {
         version > self.sync_version && self.is_awaiting_first_copy()
     }
 
+    /// Returns the volume whose commits this one's numbers of the first series name. Every ordinary volume
+    /// begins in that series, and each other one is chosen at random.
+    pub fn find_root_volume_id(&self) -> Option<u64> {
+        match self.replication.as_ref().and_then(|state| state.commit.as_ref()) {
+            Some(commit) if commit.version < SERIES_LENGTH => Some(commit.source_id),
+            Some(commit) => commit.root_volume_id,
+            None => Some(self.bases.first().map_or(self.volume_id.0, |base| base.volume_id)),
+        }
+    }
+
     /// Fails if `selected`, an earlier manifest that has had `version`, has files of another history than the
     /// last source's, which can have that number too.
     pub(crate) fn check_selected_history(&self, selected: &Self, version: Version) -> Result<()> {
         let Some(Replication { source_url, commit: Some(commit), .. }) = &self.replication else {
             return Ok(());
         };
-        if version.0 / SERIES_LENGTH != commit.version / SERIES_LENGTH
-            || selected.get_source_commit().map(SourceCommit::get_series_id)
-                == Some(commit.get_series_id())
-        {
+        let selected_commit = selected.get_source_commit();
+        let is_source_history = if version.0 / SERIES_LENGTH == commit.version / SERIES_LENGTH {
+            selected_commit.map(SourceCommit::get_series_id) == Some(commit.get_series_id())
+        } else {
+            let selected_id = selected_commit.map_or(selected.volume_id.0, |c| c.source_id);
+            version.0 >= SERIES_LENGTH || commit.root_volume_id.is_none_or(|id| id == selected_id)
+        };
+        if is_source_history {
             return Ok(());
         }
         Err(Error::InvalidArgument(format!(

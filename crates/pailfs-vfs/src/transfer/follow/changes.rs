@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join;
-use pailfs_engine::format::{CopyReceipt, Manifest, SourceCommit};
+use pailfs_engine::format::{CopyReceipt, Manifest, SERIES_LENGTH, SourceCommit};
 use pailfs_engine::{Error, Result, Snapshot, Writer};
 use parking_lot::Mutex;
 
@@ -134,6 +134,9 @@ pub(super) async fn publish_changes(
         file_ids: file_pairs.map(|(source, target)| (source.id.0, target.id.0)).collect(),
         receipt_origin,
         series_id: last_commit.and_then(|commit| commit.series_id),
+        root_volume_id: manifest
+            .find_root_volume_id()
+            .filter(|_| manifest.sync_version.0 >= SERIES_LENGTH),
     };
     if let Some(last) = last_commit {
         let target = current.snapshot.get_manifest();
