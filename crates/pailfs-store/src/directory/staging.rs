@@ -175,7 +175,8 @@ pub(super) fn remove_changes(
 ) -> io::Result<()> {
     for entry in fs::read_dir(staging_directory)? {
         let entry = entry?;
-        if !is_selected(&entry) {
+        // A file is no change. Another program has created it, such as a file manager.
+        if !is_selected(&entry) || entry.file_type().is_ok_and(|kind| !kind.is_dir()) {
             continue;
         }
         match fs::remove_dir_all(entry.path()) {
@@ -233,6 +234,21 @@ mod tests {
         let running_change = Change::create(root, "key").unwrap();
         assert!(!replace_body(root, "old", "new"));
         assert!(running_change.directory.exists());
+    }
+
+    #[test]
+    fn foreign_file_among_the_changes_fails_no_write_and_hides_no_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, staging_directory) = (directory.path(), directory.path().join(STAGING_NAME));
+        fs::write(root.join("key"), "old").unwrap();
+        let other_change = Change::create(root, "other").unwrap();
+        let foreign_file = File::create(staging_directory.join(".DS_Store")).unwrap();
+        foreign_file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert!(replace_body(root, "old", "new"));
+        delete_file(root, "key").unwrap();
+        remove_changes(&staging_directory, |_| true).unwrap();
+        assert!(!other_change.directory.exists());
+        assert_eq!(fs::read_dir(staging_directory).unwrap().count(), 1);
     }
 
     /// Runs `interfere` between the check and the rename of a write that expects the body `old`.
