@@ -1,6 +1,7 @@
 //! Checks of each manifest, at the instant when it lands.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use pailfs_engine::format::{ChunkRef, Index, Key, Manifest, ObjectId, ObjectRecord, encode_value};
 use pailfs_engine::{ChunkKey, Options};
@@ -23,6 +24,24 @@ fn measure_tables<K: Key, V>(index: &Index<K, V>, options: &Options) -> u64 {
         assert!(layer.tables.len() as u64 <= max_table_count, "manifest size: tables are not full");
     }
     index.list_tables().map(|table| encode_value(table).len() as u64).sum()
+}
+
+/// Returns the size of the references that only the journal of `manifest` has. A merge moves those of the
+/// tables that it replaces into its entry, which stays until a segment has it.
+fn measure_replaced_tables(manifest: &Manifest) -> u64 {
+    let measure_references = |Manifest { chunks, objects, .. }: &Manifest| {
+        let chunk_tables = chunks.list_tables().map(|t| (t.object_id, encode_value(t).len()));
+        let object_tables = objects.list_tables().map(|t| (t.object_id, encode_value(t).len()));
+        BTreeMap::from_iter(chunk_tables.chain(object_tables))
+    };
+    let predecessors = successors(Some(manifest.clone()), |next| {
+        next.clone().into_predecessor("manifest").expect("a stored journal decodes")
+    });
+    let mut sizes = BTreeMap::from_iter(predecessors.flat_map(|m| measure_references(&m)));
+    for (id, _) in manifest.list_tables() {
+        sizes.remove(&id);
+    }
+    sizes.values().sum::<usize>() as u64
 }
 
 /// A manifest, with its indexes decoded.
@@ -56,9 +75,11 @@ impl DecodedManifest {
         let Manifest { version, chunks, objects, inline_objects, .. } = &self.manifest;
         let inline_bytes: u64 = inline_objects.values().map(|body| body.len() as u64).sum();
         let table_bytes = measure_tables(chunks, options) + measure_tables(objects, options);
+        let other_bytes = byte_count - inline_bytes - table_bytes;
         assert!(
             inline_bytes <= options.max_inline_bytes
-                && byte_count - inline_bytes - table_bytes <= MAX_OTHER_BYTES,
+                && (other_bytes <= MAX_OTHER_BYTES
+                    || other_bytes <= MAX_OTHER_BYTES + measure_replaced_tables(&self.manifest)),
             "manifest size: version {version} has {byte_count} bytes, of which {inline_bytes} are \
              inline objects and {table_bytes} are table references"
         );
