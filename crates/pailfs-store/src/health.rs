@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::outage::OutageDetector;
-use crate::{FailureKind, StoreError};
+use crate::{FailureKind, Store, StoreError};
 
 /// One failure proves nothing: a single connection or server can fail.
 const FAILURES_UNTIL_UNREACHABLE: u32 = 2;
@@ -63,6 +63,7 @@ struct State {
     /// When the store last processed a write.
     written_at: Option<Instant>,
     last_write_error: Option<StoreError>,
+    has_lacked_space: bool,
     retrying_writes: Vec<Weak<RetryingWrite>>,
 }
 
@@ -71,6 +72,13 @@ pub(crate) struct RetryingWrite {
     started_at: Instant,
     is_control: bool,
     pub last_error: Mutex<Option<StoreError>>,
+}
+
+impl Store {
+    /// Whether the store has ever refused a write of this process for lack of space.
+    pub fn has_lacked_space(&self) -> bool {
+        self.executor.health.0.lock().has_lacked_space
+    }
 }
 
 impl Health {
@@ -93,6 +101,7 @@ impl Health {
         state.is_throttling = matches!(error, Some(StoreError::Throttled(_)));
         state.last_error = error.filter(|error| !error.is_definite()).cloned();
         if is_write {
+            state.has_lacked_space |= error.is_some_and(StoreError::is_out_of_space);
             state.last_write_error = state.last_error.clone();
             if state.last_write_error.is_none() {
                 state.written_at = Some(Instant::now());

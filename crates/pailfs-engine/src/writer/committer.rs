@@ -58,10 +58,19 @@ pub(super) enum Request {
 impl WriterState {
     /// Publishes `edit`, and returns the version that has it.
     pub async fn publish(&self, edit: Edit) -> Result<Version> {
+        let object_ids = Vec::from_iter(edit.log_objects.iter().map(|object| object.get_id()));
+        self.unsettled_objects.lock().extend(&object_ids);
+        // An ended writer can have read that list already, and be deleting these objects.
+        self.check_failure()?;
         let (sender, receiver) = oneshot::channel();
         // Both channels close only when the committer ends, which is after the writer has failed.
         drop(self.edits.send(Request::Publish(edit, sender)));
-        receiver.await.map_err(|_| self.fail(Error::Closed))?
+        let version = receiver.await.map_err(|_| self.fail(Error::Closed))??;
+        let mut unsettled_ids = self.unsettled_objects.lock();
+        for object_id in &object_ids {
+            unsettled_ids.remove(object_id);
+        }
+        Ok(version)
     }
 
     /// Whether the recent layers are too many or too large to wait for the next round.

@@ -26,9 +26,11 @@ mod sorted_batch;
 mod standby;
 mod takeover;
 mod takeover_checks;
+mod unpublished;
 mod upload_buffer;
 mod uploader;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -56,7 +58,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use uploader::Uploader;
 pub use uploader::{ChunkSlot, StagedChunk};
 
-use crate::format::{MAX_CHUNK_BYTES, Manifest};
+use crate::format::{MAX_CHUNK_BYTES, Manifest, ObjectId};
 use crate::journal::{JournalRecorder, store_segments};
 use crate::lease::{Lease, LeaseHolder};
 use crate::maintenance::Maintenance;
@@ -105,6 +107,8 @@ pub(crate) struct WriterState {
     /// Held by the one waiting reader that polls for a confirmation.
     confirmation_lock: tokio::sync::Mutex<()>,
     edits: mpsc::UnboundedSender<committer::Request>,
+    /// The log objects of the submitted edits that are not known to be published.
+    unsettled_objects: Mutex<BTreeSet<ObjectId>>,
     /// Commits wait until this time, to let a new writer take over.
     paused_until: Mutex<Option<tokio::time::Instant>>,
     /// Set by a close, after which no edit waits for a sync.
@@ -132,6 +136,7 @@ impl WriterState {
             confirmed_at: Mutex::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
             edits,
+            unsettled_objects: Mutex::default(),
             paused_until: Mutex::new(None),
             is_closing: AtomicBool::new(false),
         });
@@ -417,6 +422,10 @@ impl Writer {
         let point = tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point());
         drop(join(point, self.wait_for_inline_uploads()).await);
         let (state, failure) = (&self.state, self.state.fail(Error::Closed));
+        if state.volume.store.has_lacked_space() {
+            let outcome = Box::pin(state.delete_unpublished_logs()).await;
+            state.volume.record_outcome("collection", &outcome);
+        }
         let probe_deletes = state.volume.store.wait_for_probe_deletes();
         let keeps_lease = self.is_lease_only_evidence().await;
         let release = OptionFuture::from((!keeps_lease).then(|| state.lease.release()));
