@@ -16,3 +16,7 @@
 `test_follower_of_a_failback_that_first_restarts_in_a_drill_is_refused` is the expected failure.
 
 **Test:** `test_follower_of_a_completed_failback_does_not_take_over_an_idle_volume` in `tests/e2e/test_promotion.py`.
+
+**No refusal can close that limit.** The two volumes' objects in the drill are those of the failback's last step, with the regions' names exchanged. So a follower that refuses one start refuses the other.
+Requiring `--undo-promotion` for every promoted target would do that, and end each failback with a replica that silently stays behind, because the first follower's supervisor restarts it without options.
+The takeover loses no commit, and a `promote` ends it.

@@ -12,3 +12,6 @@
 **Wrong guess.** That MinIO updates its usage too slowly. The bucket's size was unchanged for 85 s.
 
 **Test.** `test_delete_frees_a_store_that_accepts_no_write` is the expected failure.
+
+**`snapshot delete`** fails there for the same reason. Its tombstone is a conditional PUT, since a DELETE that lands late would remove the next snapshot of that name, and not every store has a conditional DELETE.
+`test_snapshot_is_deleted_in_a_full_store` is the expected failure.

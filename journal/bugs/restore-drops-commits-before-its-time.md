@@ -29,3 +29,15 @@ dropped that commit without a warning. The takeover's own check of the manifest 
 delayed, and `restore` dropped a commit from 4 s earlier. A point's time is now 100 µs after the store's, so no rounded time equals it. The store's
 time still selects that point, because earlier releases print it, but it has a gap. An offset of 1 ns was rejected, because Python's `datetime` drops it.
 `test_rounded_time_is_not_the_time_of_a_point` covers it.
+
+**Fourth trigger.** The time is the one that `history` prints for a point whose upload was slow. `restore` took it for the point's name, and dropped the commits from during that upload.
+It now refuses if the journal has a commit that the point lacks, from over 4 s before the point's time, and prints the `--at-version` that selects the point. That costs a read of the manifest and two listings in a `restore` by time.
+`restore_point_whose_upload_was_slow_has_a_gap_at_its_own_time` covers it.
+
+**Still open.** The last 4 s, any point beyond the commit window, and the commands that only read. `test_restore_point_has_the_commits_from_before_its_time` is the expected failure.
+
+| Option | Why not |
+|---|---|
+| A refusal for any commit before the point's time | That time is rounded up to the next second, so under ingest each point has such a commit. No time that `history` prints could be restored |
+| Selecting the last commit before that time | The user has chosen a listed version. The later commit can be the mistake, and the same command would select other files after an hour |
+| Listing the time of the point's last commit | Only a journal has it, and earlier releases would select the previous point by it |

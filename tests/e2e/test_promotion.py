@@ -50,6 +50,32 @@ def test_promotion_keeps_one_version_and_refuses_the_later_ones(regions, writer,
     assert regions.get_status()["replica_of"] is None
 
 
+def test_replica_without_its_manifest_is_promoted_with_every_commit(regions, writer):
+    follower = regions.start_follower()
+    version = insert_row(writer)
+    follower.wait_for_version(version)
+    follower.stop()
+    regions.stores["west"].delete_object("volume/manifest")
+    assert regions.promote_replica()["kept_version"] == version
+    new_version = insert_row(regions.open_writer())
+    assert count_rows(regions.open_reader(), min_version=new_version) == 3
+
+
+def test_promotion_rebuilds_no_manifest_that_can_lack_a_commit(regions, writer):
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    follower.stop()
+    west = regions.stores["west"]
+    west.add_rule("error", method="PUT", key_contains="history/")
+    follower = regions.start_follower()
+    follower.wait_for_version(insert_row(writer))
+    follower.process.kill()
+    follower.process.wait()
+    west.delete_object("volume/manifest")
+    assert "pailfs repair" in regions.run_command("promote", run=run_expecting_error)
+    assert not west.list_objects("volume/manifest")
+
+
 def test_commit_of_a_follower_that_lands_after_the_promotion_changes_nothing(regions, writer):
     follower = regions.start_follower()
     follower.wait_for_version(writer.version)

@@ -92,6 +92,23 @@ def test_repair_rebuilds_a_table_that_every_version_shares(store, url):
     assert read_bucket(store) == expected_objects
 
 
+@pytest.mark.without_history
+def test_repair_derives_a_table_that_names_a_collected_object(store, url, tmp_path):
+    path, content = tmp_path / "x.duckdb", generate_database_bytes(1200, chunk_bytes=16384)
+    path.write_bytes(content)
+    run_successfully("import", path, url)
+    first_keys = set(list_log_keys(store))
+    # This replaces every chunk of the last log object, in a layer above the table.
+    content = content[: -200 * 16384] + content[-200 * 16384 :][::-1]
+    path.write_bytes(content)
+    run_successfully("import", path, url, "--replace")
+    run_successfully("gc", url)
+    assert first_keys - set(list_log_keys(store))
+    key = delete_live_table(store, url, affects_files=True)
+    assert f"repaired the damage of {key}" in run_successfully("repair", url)
+    assert export_files(url, tmp_path / "out") == {"x.duckdb": content}
+
+
 @pytest.mark.usefixtures("items_snapshot")
 def test_restore_rebuilds_a_table_of_its_snapshot(store, url, open_writer):
     [key] = store.list_objects("volume/tables/")

@@ -1,19 +1,14 @@
-"""A selection by age after a step of the store's clock, and a table that `repair` cannot derive."""
+"""Selections by time that miss a commit."""
 
 import pytest
 
-from e2e.commands import (
-    export_files,
-    generate_database_bytes,
-    import_generated_file,
-    list_log_keys,
-    run_successfully,
-)
-from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
+import pailfs
+from e2e.commands import export_files, import_generated_file, run_successfully
+from e2e.support import wait_until, write_file
+from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
 from testkit.mount import run_pailfs
 
 pytestmark = KNOWN_ISSUE
-BLOCK_BYTES = 16384
 
 
 @pytest.mark.emulator_only
@@ -27,19 +22,19 @@ def test_age_ignores_a_step_of_the_clock_of_the_store(store, url, tmp_path):
     assert "no restore point at or before" in result.stderr
 
 
-@pytest.mark.without_history
-def test_repair_rebuilds_a_table_that_names_a_collected_object(store, tmp_path):
-    url, path = store.get_url("volume"), tmp_path / "x.duckdb"
-    path.write_bytes(content := generate_database_bytes(600, chunk_bytes=BLOCK_BYTES))
-    run_successfully("import", path, url)
-    [table_key], first_keys = store.list_objects("volume/tables/"), set(list_log_keys(store))
-    # This replaces every chunk of the last log object, in a layer above the table.
-    content = content[: -100 * BLOCK_BYTES] + content[-100 * BLOCK_BYTES :][::-1]
-    path.write_bytes(content)
-    run_successfully("import", path, url, "--replace")
-    run_successfully("gc", url)
-    assert first_keys - set(list_log_keys(store)) and store.list_objects(table_key)
-    store.delete_object(table_key)
-    result = run_pailfs("repair", url)
-    report_symptom_if(result.returncode == 1 and "tables/" in result.stdout, result.stderr)
-    assert export_files(url, tmp_path / "out") == {path.name: content}
+def test_restore_point_has_the_commits_from_before_its_time(store, url, start_mount, tmp_path):
+    """Without a commit window, nothing dates the commit that completes during the upload."""
+    options = ["--maintenance-interval=24h"]
+    first = start_mount("first", writer=True, options=options)
+    run_successfully("retention", url, "--commit-window=0s")
+    write_file(first.latest / "x.bin", b"first")
+    first.kill()
+    with store.add_rule("pause", client="second", method="PUT", key_contains="history/") as rule:
+        second = start_mount("second", writer=True, options=options)
+        rule.wait_until_triggered()
+        write_file(second.latest / "x.bin", b"second")
+    wait_until(lambda: pailfs.history(url))
+    second.kill()
+    at = pailfs.history(url)[0]["time"].isoformat()
+    content = export_files(url, tmp_path / "out", "--at", at)["x.bin"]
+    check_result(content, expected=b"second", symptom=b"first")

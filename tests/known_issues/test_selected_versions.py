@@ -1,6 +1,10 @@
-"""A version number selects files that are being deleted."""
+"""Deleting versions in a full store."""
+
+import random
+from contextlib import suppress
 
 from e2e.commands import run_successfully
+from e2e.support import wait_until
 from e2e.test_full_store import QUOTA_ERROR, full_url, quota  # noqa: F401
 from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 from testkit.mount import run_pailfs
@@ -13,7 +17,7 @@ def test_retention_in_a_nearly_full_store_deletes_no_commit_that_readers_can_ope
     full_url,  # noqa: F811
     quota,  # noqa: F811
 ):
-    """The store accepts leases, and has no space for the history summary until logs are deleted."""
+    """The store accepts leases, but refuses each history summary until logs are deleted."""
     handle_request, quota.max_bytes = quota.handle, float("inf")
     log_keys = set(store.list_objects("volume/logs/"))
     commits = run_successfully("history", full_url, "--commits", "--json")
@@ -32,3 +36,33 @@ def test_retention_in_a_nearly_full_store_deletes_no_commit_that_readers_can_ope
     quota.handle = refuse_large_objects
     run_pailfs("retention", full_url, "0s")
     report_symptom_if(commits in commits_at_delete, "the window lists the commits that are deleted")
+
+
+def test_snapshot_is_deleted_in_a_full_store(full_url, quota):  # noqa: F811
+    """A delete is the PUT of a tombstone, since a late DELETE could remove the next snapshot."""
+    quota.max_bytes = float("inf")
+    run_successfully("snapshot", "create", full_url, "name")
+    quota.max_bytes = 0
+    result = run_pailfs("snapshot", "delete", full_url, "name")
+    report_symptom_if("quota is exhausted" in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+def test_uploads_of_a_killed_writer_are_collected_in_a_full_store(
+    store,
+    url,
+    quota,  # noqa: F811
+    start_mount,
+):
+    """Only a takeover shows that no manifest will name them, and that needs a PUT."""
+    writer = start_mount("writer", writer=True)
+    with (writer.latest / "x.bin").open("wb", buffering=0) as stream:
+        with store.add_rule("error", client="writer", method="PUT", key_contains="manifest"):
+            stream.write(random.Random(0).randbytes(32 << 20))
+            wait_until(lambda: store.get_usage().stored_bytes > 4 << 20)
+            writer.kill()
+        with suppress(OSError):
+            stream.close()
+    quota.max_bytes = 1 << 20
+    run_successfully("gc", url)
+    report_symptom_if(store.get_usage().stored_bytes > quota.max_bytes, "the uploads remain")

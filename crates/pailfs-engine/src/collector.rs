@@ -438,6 +438,12 @@ impl Volume {
             self.store.delete(&obsolete_keys).await?;
             // The deletes can have made room for it, and so for a new lease.
             let is_recorded = is_recorded || record_plan().await?;
+            if !is_recorded
+                && basis.max_retention < Duration::MAX
+                && let Some(start) = next_start
+            {
+                basis.attempt_write(Box::pin(self.store_journal_start(start))).await?;
+            }
             // A reader cannot see an unrecorded start, so that applies only if no reader can store a
             // lease, or if a lower retention has no other way to make room.
             let applies_start = !is_recorded

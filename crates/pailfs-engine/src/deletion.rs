@@ -22,7 +22,7 @@ use crate::format::{Envelope, Manifest, NamedSnapshotRecord, NamedSnapshotState,
 use crate::full_store::retry_until_space_is_free;
 use crate::history::is_history_object;
 use crate::keys::{COPY_RECORD_KEY, HISTORY_SUMMARY_KEY, MANIFEST_KEY, SNAPSHOT_PREFIX};
-use crate::recovery::COUNTER_GAP;
+use crate::recovery::skip_lost_counters;
 use crate::volume_objects::{may_be_manifest, parse_data_key};
 use crate::{Epoch, Error, Result, Version, Volume, VolumeObjects, check_inactive_version};
 
@@ -68,7 +68,7 @@ impl Volume {
                 return Err(Error::InvalidArgument(format!("it is a part of the volume {url}")));
             }
             self.check_no_created_branches().await?;
-            let counter = self.find_highest_counter().await? + COUNTER_GAP;
+            let counter = skip_lost_counters(self.find_highest_counter().await?)?;
             let last =
                 Manifest { version: Version(counter), epoch: Epoch(counter), ..Default::default() };
             return Ok((last.create_tombstone(writer_id), lost.condition));

@@ -161,7 +161,7 @@ impl Volume {
     }
 
     /// Returns the outcome of comparing `manifest` with the last version of a closed writer.
-    async fn check_heartbeat(&self, manifest: &Manifest) -> Result<Result<()>> {
+    pub(crate) async fn check_heartbeat(&self, manifest: &Manifest) -> Result<Result<()>> {
         let read = || async { Ok(self.store.get_optional(HEARTBEAT_KEY).await?) };
         let object = self.read_or_skip(HEARTBEAT_KEY, read).await?;
         let heartbeat = object.and_then(|o| Heartbeat::decode(HEARTBEAT_KEY, &o.body).ok());

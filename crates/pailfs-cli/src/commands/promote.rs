@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use pailfs_engine::Options;
 use pailfs_engine::format::Replication;
+use pailfs_engine::{Error, Options, Volume};
 use pailfs_store::SystemPlatform;
-use pailfs_vfs::transfer::{PromotionReport, build_promotion_options, promote_replica};
+use pailfs_vfs::transfer::{PromotionReport, Recovery, build_promotion_options, promote_replica};
 use serde_json::json;
 
 use crate::connection::connect_with_options;
 use crate::output::{format_json, print_text};
+use crate::session::run_with_recovery;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -42,10 +43,22 @@ fn describe_promotion(url: &str, report: &PromotionReport) -> String {
     )
 }
 
+/// Promotes `volume`, after rebuilding its manifest if that is lost.
+async fn promote_volume(volume: &Arc<Volume>) -> Result<PromotionReport> {
+    let result = promote_replica(volume).await;
+    if result.as_ref().is_err_and(|error| !matches!(error, Error::Store(_)) && !error.is_outage())
+        && run_with_recovery(volume, Recovery::rebuild_replica_manifest).await?
+    {
+        tracing::warn!("the replica's manifest was lost, and has been rebuilt with every commit");
+        return Ok(promote_replica(volume).await?);
+    }
+    Ok(result?)
+}
+
 pub async fn run_promote(Arguments { url, json }: Arguments) -> Result<()> {
     let options = build_promotion_options(Arc::new(SystemPlatform::default()), Options::default());
     let volume = connect_with_options(&url, None, options).await?;
-    let report = promote_replica(&volume).await.with_context(|| format!("cannot promote {url}"))?;
+    let report = promote_volume(&volume).await.with_context(|| format!("cannot promote {url}"))?;
     if !json {
         print_text(describe_promotion(&url, &report))?;
     }

@@ -46,10 +46,12 @@ fn create_gap_error(url: &str, gap: HistoryGap) -> Error {
     let format_command = |point| format_restore_command(url, &StoredVersion::Point(point));
     let format_commit_command =
         || join_restore_command(url, &["--at-version".into(), gap.sync_version.to_string()]);
+    // A gap that ends before the point's time is that of a slow upload, for which that time is refused too.
+    let point = gap.point.clone().filter(|point| gap.end_time >= Some(point.get_earliest_time()));
     let mut message = format!(
         "{gap}\nnothing was changed; to drop such commits, pass --allow-earlier (in Python, \
          allow_earlier=True), or run:\n  {}",
-        gap.point.clone().map_or_else(format_commit_command, format_command)
+        point.map_or_else(format_commit_command, format_command)
     );
     if let Some(point) = gap.next_point {
         message +=

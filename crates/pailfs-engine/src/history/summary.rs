@@ -127,6 +127,16 @@ impl Volume {
         Ok(self.decode_history_summary(object))
     }
 
+    /// Stores a summary that raises the journal's start to `start`. It omits the ages, so that it fits in a
+    /// store that has room for a lease.
+    pub(crate) async fn store_journal_start(&self, start: Version) -> Result<()> {
+        let mut summary = self.read_history_summary().await?;
+        summary.record.journal_start = summary.record.journal_start.max(start.0);
+        summary.record.first_listings.clear();
+        let plan = HistoryPlan { summary: Some(summary), ..HistoryPlan::default() };
+        self.store_history_summary(&plan, false).await
+    }
+
     /// Stores the summary of `plan`. It must precede the deletes of that plan.
     pub(crate) async fn store_history_summary(
         &self,

@@ -1,7 +1,7 @@
 //! Opening a version of the journal under a lease.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::{try_join, try_join3};
 use pailfs_store::ETag;
@@ -15,6 +15,8 @@ use crate::{Error, HistoryGap, Reader, Result, TimeSelector, Version, Volume};
 
 /// A version can expire between the listing and the lease.
 const MAX_SELECTION_ATTEMPTS: usize = 3;
+/// A restore point's time is rounded up by as much as a second, and a commit's time can be 2 s early.
+const POINT_TIME_TOLERANCE: Duration = Duration::from_secs(4);
 
 /// The result of looking for a time in the journal.
 pub(crate) enum CommitSelection {
@@ -58,6 +60,30 @@ impl Volume {
         };
         Ok(head.is_descendant_of(manifest.get_origin())
             && manifest.version >= start.max(head.get_journal_start()))
+    }
+
+    /// Returns the gap of the restore point that `selector` names and that has `sync_version`, if the journal
+    /// shows that the point lacks a commit from well before its time. Its upload was then slow.
+    pub async fn find_upload_gap(
+        &self,
+        selector: TimeSelector,
+        sync_version: Version,
+    ) -> Result<Option<HistoryGap>> {
+        let (head, points) =
+            try_join(self.read_manifest_or_loss(), self.list_restore_points()).await?;
+        let point = points.into_iter().rfind(|point| point.is_named_by(selector));
+        let (Ok(head), Some(point)) = (head, point) else { return Ok(None) };
+        // After a step of the store's clock, the times of commits and restore points are not comparable.
+        if head.get_journal().is_none_or(|journal| journal.step_microseconds.is_some()) {
+            return Ok(None);
+        }
+        let journal = self.list_journal(head).await?;
+        let end_time = point.time - POINT_TIME_TOLERANCE;
+        let commit = journal.find_time(self, end_time).await?;
+        Ok(commit.is_some_and(|commit| commit.sync_version > sync_version).then(|| {
+            let gap = HistoryGap::after_commit(sync_version, Some(end_time));
+            HistoryGap { point: Some(point), is_volume_idle: false, ..gap }
+        }))
     }
 
     /// Returns the error for a `version` that neither `journal` nor a stored version has.

@@ -18,6 +18,19 @@ use crate::{Epoch, Error, LeaseInfo, Result, Snapshot, Version, Volume};
 /// Nothing in the bucket bounds the lost versions and epochs, so a reset skips this many beyond the
 /// highest that it finds. Half of it is 18 months at 100 commits a second.
 pub(crate) const COUNTER_GAP: u64 = 10_000_000_000;
+/// No volume counts this far. A manifest is invalid at twice this value.
+const MAX_FOUND_COUNTER: u64 = u64::MAX / 4;
+
+/// Returns the version and epoch that follow a lost manifest, if `highest` is the highest in any record.
+pub(crate) fn skip_lost_counters(highest: u64) -> Result<u64> {
+    if highest > MAX_FOUND_COUNTER {
+        return Err(Error::InvalidArgument(format!(
+            "an object has the version or epoch {highest}, which no volume reaches; remove the object \
+             whose key has that number"
+        )));
+    }
+    Ok(highest + COUNTER_GAP)
+}
 
 /// The state of a manifest from which no writer can continue.
 pub struct LostManifest {
@@ -186,7 +199,7 @@ impl LostManifest {
         let counters = (manifests.iter().map(|manifest| manifest.version.0))
             .chain(evidence.list_references(volume.get_id()).map(|reference| reference.version.0))
             .chain(objects.iter().map(|(id, _)| id.epoch.0));
-        let counter = counters.fold(0, u64::max) + COUNTER_GAP;
+        let counter = skip_lost_counters(counters.fold(0, u64::max))?;
         let newest = manifests.iter().max_by_key(|m| (m.get_format(), m.get_sequence_key()));
         let newest = newest.expect("`manifests` has the manifest of `source`");
         newest.check_features(FeatureRole::Writer)?;

@@ -16,12 +16,13 @@
 //! lost. Neither that writer nor a collector deletes the lease while the newest restore point lacks
 //! the commit.
 
+mod hidden_entries;
 mod liveness;
 mod lost_manifest;
 mod stored_versions;
 mod table;
 
 pub(crate) use liveness::LivenessBuilder;
-pub(crate) use lost_manifest::COUNTER_GAP;
 pub use lost_manifest::LostManifest;
+pub(crate) use lost_manifest::{COUNTER_GAP, skip_lost_counters};
 pub use stored_versions::{StoredVersion, StoredVersions};

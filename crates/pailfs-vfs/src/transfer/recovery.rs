@@ -80,6 +80,11 @@ impl Recovery {
             _ => (Reader::open_version(volume, selector).await?, None),
         };
         let source = self.sessions.add_reader(reader);
+        if let (VersionSelector::At(time), None) = (selector, &gap) {
+            // Damage of the journal must not prevent the restore of a restore point.
+            let search = volume.find_upload_gap(*time, source.get_manifest().sync_version);
+            gap = Box::pin(search).await.unwrap_or_default();
+        }
         let mut previous_point = None;
         let publish = async {
             let lost = volume.find_lost_manifest().await?;

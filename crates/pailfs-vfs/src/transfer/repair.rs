@@ -7,7 +7,7 @@ use pailfs_engine::{ChunkKey, Error, LostManifest, Reader, Snapshot, StoredVersi
 
 use super::copy::CopyRecord;
 use super::intact_version::IntactVersionSearch;
-use super::repair_plan::RepairPlan;
+use super::repair_plan::{RepairPlan, is_in_named_file};
 use super::verify::verify_snapshot;
 use super::{Progress, Recovery, VerifyReport};
 use crate::{Namespace, Result};
@@ -55,7 +55,8 @@ impl Recovery {
         fences_writer: bool,
         progress: &impl Progress,
     ) -> Result<RepairReport> {
-        let (volume, mut repaired_keys) = (&self.sessions.volume, BTreeSet::new());
+        let volume = &self.sessions.volume;
+        let mut repaired_keys = Box::pin(volume.delete_unreadable_records()).await?;
         let mut outcome = None;
         if let Some(lost) = volume.find_lost_manifest().await? {
             match self.rebuild_manifest(&lost).await? {
@@ -84,6 +85,24 @@ impl Recovery {
             intact_version,
             damaged_snapshots: stored.damaged_snapshots,
         })
+    }
+
+    /// Rebuilds the manifest as [`Self::repair_volume`] does, if it is lost and the newest stored version is a
+    /// replica's. Returns whether it has, and fails if that may lose a commit.
+    pub async fn rebuild_replica_manifest(&self) -> Result<bool> {
+        let Some(lost) = self.sessions.volume.find_lost_manifest().await? else { return Ok(false) };
+        let newest = self.sessions.open_newest_stored().await?;
+        let is_replica =
+            newest.is_some_and(|(_, s)| s.get_manifest().get_replica_state().is_some());
+        if is_replica && let Some(reason) = self.rebuild_manifest(&lost).await? {
+            return Err(Error::InvalidArgument(format!(
+                "its manifest is lost or rolled back, and was not rebuilt, because {reason}; run \
+                 `pailfs repair URL`, which prints the command that restores the newest intact version"
+            ))
+            .into());
+        }
+        self.sessions.close_all(true).await;
+        Ok(is_replica)
     }
 
     /// Replaces `lost` with the newest stored version, or returns why that may lose a commit.
@@ -173,10 +192,5 @@ pub(super) async fn rebuild_tables(
     tables: &[TableRef<ChunkKey>],
 ) -> pailfs_engine::Result<bool> {
     let files = Namespace::decode(snapshot.get_manifest())?.files;
-    let is_in_file = |key: &ChunkKey| {
-        files
-            .values()
-            .any(|file| file.id == key.file_id && key.index < file.grid.count_chunks(file.size))
-    };
-    snapshot.rebuild_tables(tables, is_in_file).await
+    snapshot.rebuild_tables(tables, |key| is_in_named_file(&files, key)).await
 }

@@ -2,7 +2,8 @@
 //! commit window.
 //!
 //! A copy is used only if it provably has the same content: a chunk with the same hash, or the
-//! index entries of a file with the same id and revision.
+//! index entries of a file with the same id and revision. Without such a file, index entries are taken only if
+//! the liveness records prove them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -48,6 +49,13 @@ fn has_file(files: &BTreeMap<String, FileRecord>, file: &FileRecord) -> bool {
     files.values().any(|other| (other.id, other.revision) == (file.id, file.revision))
 }
 
+/// Whether `key` lies inside one of `files`.
+pub(super) fn is_in_named_file(files: &BTreeMap<String, FileRecord>, key: &ChunkKey) -> bool {
+    files
+        .values()
+        .any(|file| file.id == key.file_id && key.index < file.grid.count_chunks(file.size))
+}
+
 /// Whether the key of a table of the chunk index is among `damaged_keys`.
 pub(super) fn has_damaged_table(manifest: &Manifest, damaged_keys: &BTreeSet<String>) -> bool {
     let mut tables = manifest.chunks.list_tables();
@@ -86,7 +94,31 @@ impl RepairPlan {
             }
         }
         plan.search_commit_window(sessions, verification).await?;
+        if !plan.lost_ranges.is_empty() {
+            plan.derive_ranges(snapshot, verification).await?;
+        }
         Ok(plan)
+    }
+
+    /// Takes the entries of all lost ranges from the log objects of `snapshot`, if they can be derived.
+    async fn derive_ranges(
+        &mut self,
+        snapshot: &Snapshot,
+        verification: &Verification,
+    ) -> Result<()> {
+        let namespace = &self.namespace;
+        let is_in_file = |key: &ChunkKey| {
+            is_in_named_file(&namespace.files, key)
+                || namespace.unlinked_files.contains(&key.file_id)
+        };
+        let entries = Box::pin(snapshot.derive_hidden_entries(verification, is_in_file)).await;
+        if let Some(entries) = ignore_damage(entries)?.flatten() {
+            for (key, chunk) in entries {
+                self.replacements.entry(key).or_insert(chunk);
+            }
+            self.lost_ranges.clear();
+        }
+        Ok(())
     }
 
     fn has_loss(&self) -> bool {

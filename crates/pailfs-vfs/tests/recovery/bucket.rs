@@ -32,6 +32,8 @@ pub enum Fault {
     Damaged,
     Refused,
     Throttled,
+    /// MinIO finds it damaged on its drives.
+    Unreadable,
 }
 
 pub struct Bucket {
@@ -44,6 +46,8 @@ pub struct Bucket {
     pub refused_write_prefix: Mutex<Option<&'static str>>,
     /// The store has no space for an object whose key has one of these prefixes.
     pub oversized_prefixes: Mutex<Vec<&'static str>>,
+    /// The store has no space for an object of more bytes.
+    pub max_object_bytes: Mutex<Option<usize>>,
     /// The wall clock of each process is 10 minutes behind, and a listing of the manifest takes 3 s.
     pub has_slow_writer_clock: Mutex<bool>,
     outage_end: Mutex<Instant>,
@@ -91,6 +95,7 @@ impl Bucket {
             related_buckets: Mutex::default(),
             refused_write_prefix: Mutex::default(),
             oversized_prefixes: Mutex::default(),
+            max_object_bytes: Mutex::default(),
             has_slow_writer_clock: Mutex::default(),
             objects: Mutex::default(),
             read_errors: Mutex::default(),
@@ -135,6 +140,10 @@ impl Bucket {
             }
             Fault::Refused => StoreError::Rejected(format!("HTTP 403 for {key}").into()),
             Fault::Throttled => StoreError::Throttled(format!("HTTP 503 for {key}").into()),
+            Fault::Unreadable => StoreError::Unreachable(Failure::new(
+                FailureKind::NotReady,
+                format!("HTTP 503 for {key}"),
+            )),
         };
         self.read_errors.lock().insert(key.into(), error);
     }
@@ -192,7 +201,9 @@ impl Backend for Bucket {
         if self.refused_write_prefix.lock().is_some_and(|prefix| key.starts_with(prefix)) {
             return Err(StoreError::Rejected(format!("HTTP 403 for {key}").into()));
         }
-        if self.oversized_prefixes.lock().iter().any(|prefix| key.starts_with(prefix)) {
+        if self.oversized_prefixes.lock().iter().any(|prefix| key.starts_with(prefix))
+            || self.max_object_bytes.lock().is_some_and(|limit| body.len() > limit)
+        {
             return Err(StoreError::Rejected(Failure::new(
                 FailureKind::OutOfSpace,
                 "quota exceeded",
@@ -212,6 +223,9 @@ impl Backend for Bucket {
     async fn delete(&self, keys: &[String]) -> Result<()> {
         self.send_request().await?;
         self.objects.lock().retain(|key, _| !keys.contains(key));
+        self.read_errors.lock().retain(|key, error| {
+            !keys.contains(key) || error.get_failure_kind() != Some(FailureKind::NotReady)
+        });
         Ok(())
     }
 

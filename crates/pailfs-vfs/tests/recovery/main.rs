@@ -5,5 +5,7 @@
 mod bucket;
 mod commands;
 mod copy;
+mod foreign_input;
+mod full_store;
 mod records;
 mod window;

@@ -10,6 +10,9 @@ use pailfs_vfs::{Result, WritableDirectory};
 
 use crate::bucket::{Bucket, Fault};
 use crate::commands::create_options;
+use crate::foreign_input::{
+    check_copy_record, check_listed_key, get_sample_copy_record, list_sample_keys,
+};
 
 type Objects = BTreeMap<String, Object>;
 
@@ -176,4 +179,68 @@ async fn unreadable_branch_keeps_its_pin_and_stops_no_collection() {
         bucket.collect_garbage().await.unwrap();
         assert_eq!(bucket.list_keys("branches/").len(), 1, "{fault:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_deletes_a_record_that_is_damaged_on_the_drives_and_keeps_a_throttled_one() {
+    for key in ["history-summary", "owner"] {
+        let (bucket, _) = create_volume().await;
+        bucket.apply_fault(key, Fault::Throttled);
+        let summary = bucket.objects.lock()["history-summary"].etag.clone();
+        let error = run_command(&bucket, Command::Repair).await.unwrap_err().to_string();
+        assert!(error.contains(key), "{error}");
+        assert_eq!(bucket.objects.lock()["history-summary"].etag, summary);
+
+        bucket.apply_fault(key, Fault::Unreadable);
+        let report = bucket.repair_volume().await.unwrap();
+        assert!(report.outcome.is_intact());
+        assert_eq!(Vec::from_iter(report.repaired_keys), [key]);
+        bucket.write_values(create_options(), &[NEWEST_VALUE + 1]).await;
+        bucket.collect_garbage().await.unwrap();
+    }
+    let (bucket, _) = create_volume().await;
+    bucket.apply_fault("heartbeat", Fault::Unreadable);
+    assert_eq!(Vec::from_iter(bucket.repair_volume().await.unwrap().repaired_keys), ["heartbeat"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_keeps_an_unreadable_record_that_can_show_a_rollback() {
+    for is_manifest_lost in [false, true] {
+        let (bucket, older_objects) = create_volume().await;
+        bucket.objects.lock().insert("manifest".into(), older_objects["manifest"].clone());
+        if is_manifest_lost {
+            bucket.apply_fault("manifest", Fault::Missing);
+        }
+        bucket.apply_fault("history-summary", Fault::Unreadable);
+        assert!(bucket.repair_volume().await.is_err());
+        assert_eq!(bucket.list_keys("history-summary").len(), 1);
+    }
+}
+
+#[test]
+fn any_number_in_a_listed_key_can_be_a_boundary_value() {
+    for key in list_sample_keys() {
+        let fields = Vec::from_iter(key.split_inclusive(['/', '-', '.']));
+        for (index, field) in fields.iter().enumerate().skip(1) {
+            let separator = field.trim_start_matches(char::is_alphanumeric);
+            let width = field.len() - separator.len();
+            for number in [0, u64::MAX / 2 - 1, u64::MAX] {
+                let (start, end) = (fields[..index].concat(), fields[index + 1..].concat());
+                check_listed_key(&format!("{start}{number:0width$}{separator}{end}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn any_byte_of_the_record_of_a_copy_can_be_changed() {
+    let payload = get_sample_copy_record();
+    assert!(check_copy_record(&payload));
+    let mut refusal_count = 0;
+    for offset in 0..payload.len() {
+        let mut changed = payload.clone();
+        changed[offset] ^= 1;
+        refusal_count += u32::from(!check_copy_record(&changed));
+    }
+    assert!(refusal_count > 0);
 }

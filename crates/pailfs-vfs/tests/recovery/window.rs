@@ -3,12 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_engine::{Options, StoredVersion, TimeSelector, Version, VersionSelector, Volume};
+use pailfs_engine::{
+    Error, HistoryGap, Options, Reader, StoredVersion, TimeSelector, Version, VersionSelector,
+    Volume,
+};
 use pailfs_vfs::WritableDirectory;
+use pailfs_vfs::transfer::Recovery;
 use tokio::time::sleep;
 
 use crate::bucket::{Bucket, Fault};
-use crate::commands::{commit_value, create_options, create_options_without_history};
+use crate::commands::{NoProgress, commit_value, create_options, create_options_without_history};
 
 const NOW: VersionSelector = VersionSelector::At(TimeSelector::NOW);
 
@@ -240,5 +244,58 @@ async fn collector_keeps_commits_whose_expiry_it_cannot_record_unless_leases_are
             assert_eq!(bucket.export_value(&selector).await.unwrap(), 12);
             assert_eq!(bucket.list_keys("commits/"), segment_keys);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lower_retention_records_the_expiry_of_commits_in_a_store_that_has_room_for_a_lease() {
+    let (bucket, mut versions) = (Bucket::new(1), Vec::new());
+    for value in 1..=16 {
+        versions.extend(bucket.write_values(create_options(), &[value]).await);
+    }
+    let measure_lease = async |volume: &Arc<Volume>| {
+        let reader = Reader::open(volume).await.unwrap();
+        let key = bucket.list_keys("leases/").remove(0);
+        let lease_bytes = bucket.objects.lock()[&key].body.len();
+        reader.close().await;
+        lease_bytes
+    };
+    let lease_bytes = bucket.run_process(create_options(), measure_lease).await;
+    *bucket.max_object_bytes.lock() = Some(lease_bytes);
+    let make_room = async |volume: &Arc<Volume>| {
+        volume.change_retention_in_full_store(Duration::ZERO, |_| Ok(())).await.unwrap()
+    };
+    bucket.run_process(create_options(), make_room).await;
+    assert_eq!(bucket.list_keys("logs/").len(), 1);
+    let error = bucket.export_value(&VersionSelector::Version(versions[14])).await.unwrap_err();
+    assert!(error.to_string().contains("precedes the commit window"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_point_whose_upload_was_slow_has_a_gap_at_its_own_time() {
+    for (upload_seconds, has_gap) in [(3, false), (10, true)] {
+        let bucket = Bucket::new(1);
+        let version = bucket.write_values(create_options(), &[1]).await[0];
+        bucket.write_and_kill(create_options(), &[2]).await;
+        for (_, object) in
+            bucket.objects.lock().iter_mut().filter(|(key, _)| key.starts_with("history/"))
+        {
+            object.modified_at += Duration::from_secs(upload_seconds);
+        }
+        sleep(Duration::from_secs(60)).await;
+        let restore = async |volume: &Arc<Volume>| {
+            let point = volume.list_restore_points().await.unwrap().pop().unwrap();
+            let (selector, recovery) =
+                (VersionSelector::At(TimeSelector::Absolute(point.time)), Recovery::new(volume));
+            let refuse = |gap: HistoryGap| Err(Error::InvalidArgument(gap.to_string()));
+            let result = recovery.restore_version(&selector, true, refuse, &NoProgress).await;
+            recovery.close().await;
+            result.map(|report| report.source_version)
+        };
+        match bucket.run_process(create_options(), restore).await {
+            Ok(restored_version) => assert_eq!(restored_version, version),
+            Err(error) => assert!(error.to_string().contains("lacks any commit"), "{error}"),
+        }
+        assert_eq!(bucket.export_latest().await, if has_gap { 2 } else { 1 });
     }
 }
