@@ -118,8 +118,10 @@ def test_prepare_instance_can_disable_local_files(writer, open_reader):
 def test_forked_child_ignores_the_pointer_locks_of_its_parent(writer, start_python):
     """DuckDB takes one of libstdc++'s 16 mutexes for each atomic load of a `shared_ptr`."""
     process = start_python("""
-        import ctypes, signal
-        pailfs.open_reader(url).close()
+        import contextlib, ctypes, signal
+        # This registers the fork handler, and leaves no thread that the locks could block.
+        with contextlib.suppress(pailfs.MountError):
+            pailfs.open_reader(f"{url}-absent")
         library, addresses = ctypes.CDLL("libstdc++.so.6"), {}
         lock, unlock = library._ZNSt10_Sp_lockerC1EPKv, library._ZNSt10_Sp_lockerD1Ev
         guard = ctypes.create_string_buffer(16)
