@@ -21,8 +21,8 @@ os.environ.update(SLURM_CPUS_ON_NODE="4", OMP_NUM_THREADS="4")
 LOG_SUFFIXES = (".log", ".jsonl")
 # `--all-passes` repeats these tests on MinIO.
 PATHS_REPEATED_ON_MINIO = ("tests/e2e/", "tests/faults/", "tests/reports/")
-# These tests use the emulator as S3 in place of these kinds of store. Earlier releases do not support
-# them, and one write a second would make the last test's 1,024 syncs exceed its timeout.
+# These tests use the emulator as S3 instead of these kinds of store. Earlier releases support
+# neither, and at one write a second the last test's 1,024 syncs would exceed its timeout.
 PATHS_OF_EARLIER_RELEASES = (
     "tests/faults/test_mixed_releases.py",
     "tests/faults/test_rolling_upgrade.py",

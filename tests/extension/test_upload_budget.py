@@ -12,7 +12,7 @@ def load_hashes(connection, seed, row_count):
 
 
 def test_two_blocked_loads_leave_upload_memory_to_a_third_volume(store, attach):
-    """The budget for uploads is 24 MiB, and a second volume can exceed it by 6 MiB, and a third by 3."""
+    """The budget for uploads is 24 MiB, plus 6 MiB for a second volume and 3 MiB for a third."""
     options = {"writer": True, "mount_options": ["--memory-limit=64MiB", "--cache-size=0"]}
 
     def block_load(name, row_count, min_unsynced_mib):
