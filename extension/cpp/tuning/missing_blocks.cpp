@@ -2,6 +2,7 @@
 
 #include "common/volume_files.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
+#include "tuning/block_waits.hpp"
 
 namespace pailfs {
 
@@ -57,8 +58,14 @@ void MissingBlocks::PrefetchInRounds(ClientContext &context, AttachedDatabase &d
 		for (auto &block : missing.dependencies) {
 			if (loaded_ids.insert(block->BlockId()).second) {
 				context.InterruptCheck();
-				BufferManager::GetBufferManager(database).Pin(context, block);
+				LoadBlock(context, database, block);
 				has_progress = true;
+			}
+		}
+		if (!has_progress) {
+			// The caller reads these next.
+			for (auto &block : missing.blocks) {
+				WaitForOtherLoad(context, *block);
 			}
 		}
 	}
