@@ -45,7 +45,7 @@ and a killed one leaves nothing but that unchanged record. So silence has to rem
 
 Throttling can end just before the reader's PUT, so an outage also needs an unchanged record 2 s after it. A healthy follower costs one more PUT a minute, and its readers nothing.
 A missing marker also voids the outage that the last record reports, which can have ended since, so the follower keeps its marker while its source has one.
-It also keeps it [in a full store, and while the replica is current](bugs/deleted-marker-blocks-a-replica.md).
+It also keeps it [while the replica is current](bugs/deleted-marker-blocks-a-replica.md), and deletes it [in a full store](bugs/replica-answers-with-old-data-in-a-full-store.md) that keeps the replica behind.
 A follower that ends while its marker is deleted makes the replica's queries wait, and then fail, until it is restarted or the replica is promoted.
 
 **What no reader can notice.** Suppose that the store refuses every write of the follower from one instant on, DELETEs too, and no write of the reader, or the reader may not write. The bucket's content and every reply to the reader are then

@@ -7,10 +7,10 @@ the queries of a current replica blocked for the whole failure.
 
 **Cause.** The follower deleted `unthrottled` for any deferred write, and could not store it again.
 
-**Fix.** It deletes the marker only for throttling, and only once its lag exceeds 2 s. A full store lasts until an operator acts, so it counts as an outage of the follower again.
-
-**Cost.** In a full store, queries without `max_staleness` get the replica's newest version, as in the previous release.
+**Fix.** It deletes the marker only once its lag exceeds 2 s, and [in a full store](replica-answers-with-old-data-in-a-full-store.md) only once the source has a later sync.
 
 **Open.** If the follower is throttled *and behind* when it ends or is cut off, queries wait until it resumes. The bucket is then the same as if the throttling had continued, so an expiry of the signal would bring back the old answers.
+A countdown was considered: several markers, deleted at growing intervals, and an outage once the next DELETE is late. It turns each interval of refused DELETEs into old answers, where today one admitted DELETE is enough.
+`test_replica_answers_after_its_throttled_follower_is_killed` is the expected failure.
 
-**Test.** `test_replica_is_readable_in_a_full_store` and `test_throttled_follower_keeps_its_marker_while_the_replica_is_current`.
+**Test.** `test_throttled_follower_keeps_its_marker_while_the_replica_is_current`.

@@ -8,6 +8,7 @@
 
 **Fix:** an idle reader that finds its session disconnected wakes once, which starts the next daemon and opens the newest version.
 
-**Limit:** a dormant reader has no thread that could notice the exit, so its next request still starts the daemon. Waking all dormant databases of a process at once would open a replica for each.
+**Dormant readers** have no thread, so one thread checks the sessions of all of them each second. It reopens their volumes one after another, and waits for the preloads.
+Waking them instead would have opened a replica for each. The check costs one system call a second for each dormant reader. A failed start is not repeated before the next request.
 
-**Test:** `test_idle_reader_starts_the_next_daemon` in `tests/extension/test_long_outages.py`.
+**Tests:** `test_idle_reader_starts_the_next_daemon` and `test_dormant_reader_starts_the_next_daemon` in `tests/extension/test_long_outages.py`.

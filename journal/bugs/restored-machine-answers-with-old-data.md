@@ -19,4 +19,5 @@ the steps since the last confirmation until a poll succeeds, so `max_staleness` 
 **Limit.** If the wall clock also omits the pause, as it does until a time service corrects it, no clock of the machine shows the pause. Only a request to the store for each query would, which is `max_staleness=0`.
 Leases still count only the monotonic clock, so a transaction that spans a long pause can fail on a deleted object.
 
-**Test.** `tests/e2e/test_restored_processes.py`, and the tests of `pailfs-clock`.
+**Test.** `tests/e2e/test_restored_processes.py`, and the tests of `pailfs-clock`. The limit has no expected failure: it needs a stopped `CLOCK_BOOTTIME`, which a test could get only by overwriting
+the process's vDSO, and no change short of a poll for each query could make that test pass.

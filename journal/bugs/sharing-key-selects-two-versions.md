@@ -17,7 +17,7 @@ would have broken programs that follow the manual. A lease's format, its lifetim
 **Cost.** The first attach of a daemon with a key and `at` or `snapshot` lists the leases, which is one more round trip. That includes Python's readers, which generate a key. One that finds
 another version opens twice. After a machine's crash, the key keeps its version until that lease expires, 40 minutes later.
 
-**Limits.** A version that has left the commit window and the history cannot be joined from another daemon, and the attach fails with that cause. A reader with `lease=false`, in a full store, or of an
-earlier release stores no such lease, and shares only within its daemon.
+**Limits.** A version that has left the commit window and the history cannot be joined from another daemon, and the attach fails with that cause. A reader of an earlier release stores no such lease, and shares only
+within its daemon. For readers without a lease, see [the refusal](sharing-key-without-a-lease.md).
 
 **Test.** `tests/extension/test_sharing_keys.py`.

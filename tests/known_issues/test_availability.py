@@ -3,7 +3,9 @@
 import time
 from concurrent.futures import wait
 
-from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid
+import pytest
+
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid, wait_until
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
 from extension.attachments import kill_process
 from extension.test_long_outages import is_reader_idle, wait_for_daemon
@@ -48,6 +50,22 @@ def test_throttled_follower_is_no_outage(regions, url, writer, pool):
         query = pool.submit(count_rows, reader)
         wait([query], 30)
     check_result(query.result(60), expected=2, symptom=1)
+
+
+@pytest.mark.emulator_only
+def test_replica_answers_after_its_throttled_follower_is_killed(regions, url, writer, pool):
+    regions.urls["east"] = url
+    west, follower = regions.stores["west"], regions.start_follower()
+    follower.wait_for_version(writer.version)
+    reader = regions.open_reader()
+    with west.add_rule("error", client="follower", method="PUT", status=503):
+        writer.execute("INSERT INTO items VALUES (1)")
+        wait_until(lambda: not west.list_objects("volume/unthrottled"))
+        follower.kill()
+    with reader:
+        query = pool.submit(count_rows, reader, min_version=writer.version)
+        check_completion(query, timeout=FRESHNESS_BOUND_SECONDS + 5)
+    assert "follower has stopped" in str(query.exception())
 
 
 def test_dormant_reader_answers_in_an_outage_if_its_wal_exceeds_the_caches(
