@@ -100,9 +100,9 @@ def test_new_request_fails_while_a_transaction_waits_for_the_restart(store, atta
         default_request = pool.submit(count_rows, default_reader)
         with pytest.raises(duckdb.Error, match="stale snapshot: the daemon has exited"):
             count_rows(reader)
-        assert not wait([default_request], timeout=2).done
+        assert default_request.result(60) == 1
+        assert not future.done()
     assert (future.result(), count_rows(reader)) == ((ROW_COUNT,), 1)
-    assert default_request.result() == 1
 
 
 def test_reopen_waits_for_the_store_and_ignores_a_step_of_its_clock(store, attach, sql_writer):

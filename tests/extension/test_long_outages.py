@@ -3,14 +3,21 @@
 import json
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
 import pytest
 
 import pailfs
 from e2e.commands import generate_database_bytes, get_status, run_successfully
-from e2e.support import count_rows, find_daemons, get_daemon_pid, wait_for_requests, wait_until
+from e2e.support import (
+    FRESHNESS_BOUND_SECONDS,
+    count_rows,
+    find_daemons,
+    get_daemon_pid,
+    wait_for_requests,
+    wait_until,
+)
 from e2e.test_dormancy import list_reader_leases
 from extension.attachments import create_attach_function, fetch_row, kill_process  # noqa: F401
 from extension.clients import BASE_CONFIG
@@ -302,6 +309,34 @@ def test_max_staleness_fails_promptly_if_the_daemon_is_killed_in_an_outage(
     kill_process(daemon_pid)
     with pytest.raises(pailfs.StaleSnapshotError, match="within 2s"):
         count_rows(reader, max_staleness=0)
+
+
+def test_active_readers_answer_although_their_daemon_is_killed_in_an_outage(
+    store, writer, attach, pool
+):
+    """One opens the volume in the next daemon, and the other joins it."""
+    readers = [attach("reader", idle_timeout=3600) for _ in range(2)]
+    daemon_pid = get_daemon_pid(readers[0])
+    assert [count_rows(reader) for reader in readers] == [1, 1]
+    with store.add_rule("reset", client="reader"):
+        kill_process(daemon_pid)
+        writer.execute("INSERT INTO items VALUES (1)")
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        assert list(pool.map(count_rows, readers, timeout=60)) == [1, 1]
+    assert [count_rows(reader) for reader in readers] == [2, 2]
+
+
+def test_throttling_of_the_next_daemon_is_no_outage(store, writer, attach, pool):
+    reader = attach("reader", idle_timeout=3600)
+    daemon_pid = get_daemon_pid(reader)
+    with store.add_rule("error", client="reader", status=503):
+        kill_process(daemon_pid)
+        writer.execute("INSERT INTO items VALUES (1)")
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        row_count = pool.submit(count_rows, reader)
+        # No event shows that the request waits. This only adds time to fail.
+        wait([row_count], timeout=3)
+    assert row_count.result(60) == 2
 
 
 def test_max_staleness_fails_if_the_daemon_is_killed(store, attach, pool):

@@ -39,6 +39,19 @@ def test_cursor_outlasts_a_killed_daemon_while_leases_are_refused(store, writer,
     assert query.result() == 2
 
 
+def test_idle_reader_answers_although_its_daemon_is_killed_in_an_outage(
+    store, writer, open_reader, pool
+):
+    reader = open_reader(idle_timeout=0.1)
+    daemon_pid = get_daemon_pid(reader)
+    wait_for_daemon(daemon_pid, is_reader_idle)
+    store.add_rule("reset", client="reader")
+    kill_process(daemon_pid)
+    query = pool.submit(count_rows, reader)
+    check_completion(query, timeout=FRESHNESS_BOUND_SECONDS + 5)
+    assert query.result() == 1
+
+
 def test_throttled_follower_is_no_outage(regions, url, writer, pool):
     regions.urls["east"] = url
     regions.start_follower().wait_for_version(writer.version)

@@ -15,6 +15,15 @@ const END_SESSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the wait for a daemon that writes its queued cache entries to a stalled disk.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
+thread_local! {
+    static OPEN_OUTAGE_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
+/// Returns the last [`OpenReply::Outage`] that this thread has received since the previous call.
+pub fn take_open_outage_time() -> Option<Duration> {
+    OPEN_OUTAGE_TIME.take()
+}
+
 fn limit_wait(timeout: Duration) -> impl Fn(Duration) -> Result<()> {
     move |blocked_for| {
         if blocked_for <= timeout {
@@ -47,6 +56,7 @@ pub(crate) fn open_volume(
 ) -> Result<Option<DaemonAddress>> {
     let (is_shared, is_paused) = (request.access != Access::Starter, Cell::new(false));
     let started_at = Instant::now();
+    OPEN_OUTAGE_TIME.set(None);
     let check_reply_wait = |blocked_for| {
         check_wait(started_at.elapsed())?;
         let result = if is_shared { limit_wait(SHARING_TIMEOUT)(blocked_for) } else { Ok(()) };
@@ -56,7 +66,10 @@ pub(crate) fn open_volume(
     let mut reply = connection.call_daemon(&request, &check_reply_wait);
     loop {
         match reply {
-            Ok(OpenReply::Pending) => {
+            Ok(progress @ (OpenReply::Pending | OpenReply::Outage(_))) => {
+                if let OpenReply::Outage(failed_request_time) = progress {
+                    OPEN_OUTAGE_TIME.set(Some(failed_request_time));
+                }
                 reply = connection.receive_reply(&mut [], &check_reply_wait).flatten();
             }
             Ok(OpenReply::Opened(address)) => return Ok(Some(address)),

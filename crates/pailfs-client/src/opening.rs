@@ -107,4 +107,7 @@ pub enum OpenReply {
     Opened(DaemonAddress),
     /// The client must use another daemon, as when the store refuses this one's keys.
     Refused,
+    /// Like `Pending`, while the store has an outage. A request that was sent at this [`crate::read_clock`] time
+    /// has failed.
+    Outage(Duration),
 }

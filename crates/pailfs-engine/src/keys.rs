@@ -3,7 +3,8 @@
 use crate::Epoch;
 use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
 
-pub(crate) const MANIFEST_KEY: &str = "manifest";
+/// The key of the manifest.
+pub const MANIFEST_KEY: &str = "manifest";
 pub(crate) const TAKEOVER_KEY: &str = "takeover";
 pub(crate) const SNAPSHOT_SUMMARY_KEY: &str = "snapshot-summary";
 pub(crate) const HISTORY_SUMMARY_KEY: &str = "history-summary";

@@ -15,6 +15,7 @@ use pailfs_store::VolumeUrl;
 use tokio::net::UnixStream;
 
 use super::Daemon;
+use super::outage_probe::OutageProbe;
 use super::volume_table::{Insertion, VolumeEntry};
 use crate::cache_directory::format_cache_name;
 use crate::commands::serve::Arguments;
@@ -28,6 +29,7 @@ pub struct OpenPlan {
     pub arguments: Arguments,
     pub access: Access,
     pub stored_source: Option<SnapshotSource>,
+    pub outage_probe: OutageProbe,
 }
 
 enum Admission {
@@ -79,7 +81,10 @@ pub async fn read_stored_volume(
 fn parse_request(request: VolumeRequest) -> Result<OpenPlan> {
     let VolumeRequest { arguments, access, stored_source } = request;
     let arguments = Arguments::parse_request(arguments)?;
-    Ok(OpenPlan { url: parse_url(&arguments.url)?, arguments, access, stored_source })
+    let is_reader_restart =
+        arguments.get_start_mode() == StartMode::Restart && !arguments.daemon.writer;
+    let outage_probe = OutageProbe::new(is_reader_restart);
+    Ok(OpenPlan { url: parse_url(&arguments.url)?, arguments, access, stored_source, outage_probe })
 }
 
 impl Daemon {
@@ -94,7 +99,12 @@ impl Daemon {
                 return client.send_reply(Err(Error::new(ErrorKind::DaemonFailed, error))).await;
             }
         };
-        let Some(admission) = client.run_operation(self.admit_client(&plan)).await else { return };
+        let Some(admission) = client
+            .run_operation(self.admit_client(&plan), || plan.outage_probe.find_outage())
+            .await
+        else {
+            return;
+        };
         let is_starter = plan.access == Access::Starter;
         let entry = match admission {
             Ok(Admission::Opener(entry)) => Some(entry),
@@ -151,7 +161,8 @@ impl Daemon {
             Access::Starter | Access::SameKeys => {
                 let connection = self.connection.connect_volume(&plan.url);
                 let volume = create_volume(connection, self.options.clone(), None);
-                read_stored_volume(&volume, &plan.url, &plan.arguments).await?
+                let read = read_stored_volume(&volume, &plan.url, &plan.arguments);
+                plan.outage_probe.run_open(&volume, read).await?
             }
         };
         let opened = tokio::select! {

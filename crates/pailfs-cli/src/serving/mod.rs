@@ -7,6 +7,7 @@
 
 mod admission;
 mod open_volume;
+mod outage_probe;
 mod volume_table;
 
 use std::convert::Infallible;

@@ -49,22 +49,25 @@ impl Daemon {
         let tasks = Arc::new(TaskGroup::new(tracing::error_span!("volume", url)));
         let open = tasks.run_task(Box::pin(self.open_for_client(&tasks, &entry, &plan)));
         let mut open_role = None;
-        let failure = match client.run_operation(open).await.flatten() {
-            Some(Ok(Some(ServedVolume { server, shared_cache, listener }))) => {
-                let address = entry.opened.wait().await.address.clone();
-                client.send_reply(Ok(OpenReply::Opened(address))).await;
-                tasks.run_task(self.serve_sessions(&server, listener, client)).await;
-                open_role = Some((server, shared_cache));
-                None
-            }
-            Some(Ok(None)) => Some((client, Ok(OpenReply::Refused))),
-            Some(Err(error)) => Some((client, Err(convert_open_error(&error, &plan.arguments)))),
-            None => {
-                let error =
-                    anyhow!("the open of {url} has crashed; the daemon's log has the cause");
-                Some((client, Err(convert_open_error(&error, &plan.arguments))))
-            }
-        };
+        let failure =
+            match client.run_operation(open, || plan.outage_probe.find_outage()).await.flatten() {
+                Some(Ok(Some(ServedVolume { server, shared_cache, listener }))) => {
+                    let address = entry.opened.wait().await.address.clone();
+                    client.send_reply(Ok(OpenReply::Opened(address))).await;
+                    tasks.run_task(self.serve_sessions(&server, listener, client)).await;
+                    open_role = Some((server, shared_cache));
+                    None
+                }
+                Some(Ok(None)) => Some((client, Ok(OpenReply::Refused))),
+                Some(Err(error)) => {
+                    Some((client, Err(convert_open_error(&error, &plan.arguments))))
+                }
+                None => {
+                    let error =
+                        anyhow!("the open of {url} has crashed; the daemon's log has the cause");
+                    Some((client, Err(convert_open_error(&error, &plan.arguments))))
+                }
+            };
         let is_last = self.volumes.remove_volume(&entry);
         if let Some((mut client, reply)) = failure {
             client.send_reply(reply).await;
@@ -119,8 +122,9 @@ impl Daemon {
                 sleep(REJECTION_CHECK_INTERVAL).await;
             }
         };
+        let open = mode.retry_open(&volume, || open_first_role(&volume, plan));
         let role = tokio::select! {
-            result = mode.retry_open(&volume, || open_first_role(&volume, plan)) => result,
+            result = plan.outage_probe.run_open(&volume, Box::pin(open)) => result,
             _ = self.termination.wait() => Err(SignalError.into()),
             () = wait_for_refusal => return Ok(None),
         };

@@ -81,6 +81,19 @@ impl State {
         reply
     }
 
+    /// Returns the replica that a request gets if an outage keeps the next daemon from opening the volume.
+    fn find_replica_for_restart(
+        &mut self,
+        requirements: Requirements,
+        arrived_at: Duration,
+    ) -> Option<&mut Replica> {
+        let Self { replicas, freshness, .. } = self;
+        replicas.current.as_mut().filter(|current| {
+            replicas.draining_id != Some(current.id)
+                && freshness.accepts_version_in_restart(current.version, requirements, arrived_at)
+        })
+    }
+
     /// Returns how long the reader stays active without a request. After a failed wait of
     /// [`Follower::pin_for_lookup`], it stays so until it has caught up, so no later lookup must wait.
     pub fn refresh_idle_timeout(&mut self, options: &AttachOptions) -> Duration {
@@ -299,7 +312,16 @@ impl Follower {
                 let bound =
                     if must_poll { Duration::ZERO } else { state.freshness.get_staleness_bound() };
                 requirements.min_version =
-                    self.poll_daemon(&mut state, requirements, bound, arrived_at)?;
+                    match self.poll_daemon(&mut state, requirements, bound, arrived_at) {
+                        Err(error)
+                            if error.kind == ErrorKind::StaleSnapshot
+                                && self.source.has_restart_outage_since(arrived_at) =>
+                        {
+                            let replica = state.find_replica_for_restart(requirements, arrived_at);
+                            return replica.map(|replica| self.pin_replica(replica)).ok_or(error);
+                        }
+                        result => result?,
+                    };
                 if std::mem::take(&mut must_poll) {
                     polled_version = state.freshness.latest_version;
                 }
@@ -351,7 +373,10 @@ impl Follower {
         // The background thread stays active, and advances while the poll is in flight.
         state.waiter_count += 1;
         self.state_changed.notify_all();
-        let has_max_staleness = max_staleness < Duration::MAX;
+        let outage_since =
+            state.find_replica_for_restart(requirements, arrived_at).map(|_| arrived_at);
+        // A `max_staleness` that the current replica meets is no reason to fail early.
+        let has_max_staleness = max_staleness < Duration::MAX && outage_since.is_none();
         let max_staleness =
             max_staleness.min(staleness_bound).saturating_add(read_clock() - arrived_at);
         let request = Request::Poll { min_version, max_staleness };
@@ -361,6 +386,7 @@ impl Follower {
                 &request,
                 has_max_staleness,
                 was_store_failing,
+                outage_since,
             )
         });
         state.waiter_count -= 1;

@@ -172,6 +172,21 @@ impl FreshnessLog {
             .is_some_and(|time| self.confirmations.values().all(|&at| at < time))
     }
 
+    /// Whether `version` may serve a request that arrived at `arrived_at`, if a starting daemon reports an outage.
+    /// The last daemon's polls must have been succeeding or unanswered: an outage must not undo a refusal.
+    pub fn accepts_version_in_restart(
+        &self,
+        version: u64,
+        requirements: Requirements,
+        arrived_at: Duration,
+    ) -> bool {
+        let last_staleness = self.get_staleness(self.latest_version, self.last_report_at);
+        (self.is_unreachable || last_staleness <= FRESHNESS_BOUND)
+            && version >= self.find_required_version(requirements.min_version)
+            && !self.needs_version_check(requirements.min_version, version)
+            && self.get_staleness(version, arrived_at) <= requirements.max_staleness
+    }
+
     /// Whether the store is unreachable, and a poll that was sent after `time` has failed.
     pub fn has_poll_failed_since(&self, time: Duration) -> bool {
         self.is_unreachable && self.failed_poll_sent_at >= Some(time)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pailfs_client::protocol::{Freshness, Request, SnapshotInfo};
 use pailfs_client::{
     DaemonCommand, DaemonRole, Error, ErrorKind, FreshnessReport, InterruptCheck, Result, Session,
-    Snapshot,
+    Snapshot, take_open_outage_time,
 };
 use parking_lot::Mutex;
 
@@ -39,6 +39,8 @@ pub(super) struct Source {
     reconnection: Mutex<Option<(Duration, Error)>>,
     /// When the running start of a daemon has begun.
     restart_began_at: Mutex<Option<Duration>>,
+    /// A request that a starting daemon has sent at this time has failed, in an outage.
+    restart_outage_at: Mutex<Option<Duration>>,
     /// The first volume id and version that a daemon reported.
     first_state: OnceLock<(u64, u64)>,
     /// The highest version that a daemon has reported, and its series.
@@ -55,6 +57,7 @@ impl Source {
             check_interrupt,
             reconnection: Mutex::default(),
             restart_began_at: Mutex::default(),
+            restart_outage_at: Mutex::default(),
             first_state: OnceLock::new(),
             newest_version: Mutex::default(),
             snapshots: Mutex::default(),
@@ -79,12 +82,13 @@ impl Source {
 
     /// Runs `call`, and repeats it on a new daemon if necessary.
     pub fn call_daemon<T>(&self, call: impl Fn(&Session) -> Result<T>) -> Result<T> {
-        self.call_with_timeout(RESTART_TIMEOUT, call)
+        self.call_with_timeout(RESTART_TIMEOUT, None, call)
     }
 
     fn call_with_timeout<T>(
         &self,
         restart_timeout: Duration,
+        arrived_at: Option<Duration>,
         call: impl Fn(&Session) -> Result<T>,
     ) -> Result<T> {
         let mut result = call(&self.get_session());
@@ -92,7 +96,7 @@ impl Source {
             if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::Disconnected) {
                 break;
             }
-            result = self.reconnect(restart_timeout).and_then(|session| call(&session));
+            result = self.reconnect(restart_timeout, arrived_at).and_then(|session| call(&session));
         }
         result
     }
@@ -102,16 +106,18 @@ impl Source {
         // The background thread's request lets a slow start complete.
         let is_background = matches!(request, Request::WaitForChange { .. });
         let timeout = if is_background { Duration::MAX } else { RESTART_TIMEOUT };
-        self.request_freshness_with_timeout(request, timeout)
+        self.request_freshness_with_timeout(request, timeout, None)
     }
 
     /// Like [`Self::request_freshness`]. Without `has_max_staleness`, waits until the next daemon
-    /// has opened the volume or failed. `was_store_failing` is the last daemon's report.
+    /// has opened the volume or failed. `was_store_failing` is the last daemon's report. With `arrived_at`, also
+    /// fails once [`Self::has_restart_outage_since`] is true for that time.
     pub fn request_freshness_across_restart(
         &self,
         request: &Request,
         has_max_staleness: bool,
         was_store_failing: bool,
+        arrived_at: Option<Duration>,
     ) -> Result<FreshnessReport> {
         let began_at = *self.restart_began_at.lock();
         let elapsed = began_at.map_or(Duration::ZERO, |time| read_clock() - time);
@@ -121,16 +127,22 @@ impl Source {
             true => strict_timeout,
             false => Duration::MAX,
         };
-        self.request_freshness_with_timeout(request, timeout)
+        self.request_freshness_with_timeout(request, timeout, arrived_at)
+    }
+
+    /// Whether a starting daemon has reported an outage, in which a request that it sent after `time` has failed.
+    pub fn has_restart_outage_since(&self, time: Duration) -> bool {
+        *self.restart_outage_at.lock() >= Some(time)
     }
 
     fn request_freshness_with_timeout(
         &self,
         request: &Request,
         timeout: Duration,
+        arrived_at: Option<Duration>,
     ) -> Result<FreshnessReport> {
         let known = *self.newest_version.lock();
-        let report = self.call_with_timeout(timeout, |session| {
+        let report = self.call_with_timeout(timeout, arrived_at, |session| {
             session.request_freshness(request, read_clock())
         })?;
         let Freshness { volume_id, version, series_id, .. } = report.freshness;
@@ -139,12 +151,16 @@ impl Source {
         Ok(report)
     }
 
-    fn reconnect(&self, timeout: Duration) -> Result<Arc<Session>> {
+    fn reconnect(&self, timeout: Duration, arrived_at: Option<Duration>) -> Result<Arc<Session>> {
         let started_at = read_clock();
         let check_wait = |_| {
             let waited = read_clock() - started_at;
             if self.is_closed.load(SeqCst) {
                 return Err(Error::create_detach_error());
+            }
+            if arrived_at.is_some_and(|time| self.has_restart_outage_since(time)) {
+                let message = "the daemon has exited, and the bucket is unreachable";
+                return Err(Error::new(ErrorKind::StaleSnapshot, message));
             }
             if waited > timeout {
                 let message = format!(
@@ -168,7 +184,12 @@ impl Source {
                 return Err(error.clone());
             }
             *self.restart_began_at.lock() = Some(read_clock());
-            let result = self.open_next_session(&check_wait);
+            let result = self.open_next_session(&|waited| {
+                if let Some(time) = take_open_outage_time() {
+                    *self.restart_outage_at.lock() = Some(time);
+                }
+                check_wait(waited)
+            });
             *self.restart_began_at.lock() = None;
             let session = result.inspect_err(|error| {
                 if check_wait(Duration::ZERO).is_ok() && error.kind != ErrorKind::Interrupted {
@@ -225,7 +246,7 @@ impl Source {
     fn register_snapshot(self: &Arc<Self>, snapshot: Arc<Snapshot>) -> Result<Arc<Snapshot>> {
         self.check_identity(snapshot.get_info().volume_id, snapshot.get_info().version)?;
         let source = self.clone();
-        snapshot.enable_reopening(Box::new(move || source.reconnect(Duration::MAX)));
+        snapshot.enable_reopening(Box::new(move || source.reconnect(Duration::MAX, None)));
         self.snapshots.lock().push(Arc::downgrade(&snapshot));
         Ok(snapshot)
     }

@@ -37,10 +37,16 @@ impl OpeningClient {
     }
 
     /// Runs `operation` while the client waits. Returns `None` some time after the client's exit.
-    pub async fn run_operation<T>(&mut self, operation: impl Future<Output = T>) -> Option<T> {
+    /// `find_outage` returns the value of an [`OpenReply::Outage`].
+    pub async fn run_operation<T>(
+        &mut self,
+        operation: impl Future<Output = T>,
+        find_outage: impl Fn() -> Option<Duration>,
+    ) -> Option<T> {
         let report_progress = async {
             while timeout(PENDING_INTERVAL, self.wait_for_end()).await.is_err() {
-                self.send_reply(Ok(OpenReply::Pending)).await;
+                let reply = find_outage().map_or(OpenReply::Pending, OpenReply::Outage);
+                self.send_reply(Ok(reply)).await;
             }
             sleep(ABANDONED_OPEN_TIMEOUT).await;
         };
