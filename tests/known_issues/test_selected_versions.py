@@ -3,13 +3,21 @@
 import random
 from contextlib import suppress
 
+import pytest
+
 from e2e.commands import run_successfully
-from e2e.support import wait_until
+from e2e.support import wait_until, write_file
 from e2e.test_full_store import QUOTA_ERROR, full_url, quota  # noqa: F401
 from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 from testkit.mount import run_pailfs
 
 pytestmark = KNOWN_ISSUE
+
+
+@pytest.fixture
+def url(store):
+    """The tests name this volume's keys."""
+    return store.get_url("volume")
 
 
 def test_retention_in_a_nearly_full_store_deletes_no_commit_that_readers_can_open(
@@ -66,3 +74,22 @@ def test_uploads_of_a_killed_writer_are_collected_in_a_full_store(
     quota.max_bytes = 1 << 20
     run_successfully("gc", url)
     report_symptom_if(store.get_usage().stored_bytes > quota.max_bytes, "the uploads remain")
+
+
+@pytest.mark.without_history
+def test_overwritten_data_is_collected_in_a_full_store_before_its_retirement(
+    store,
+    url,
+    quota,  # noqa: F811
+    start_mount,
+):
+    """Only the manifest of a round of maintenance shows that no commit will refer to it again."""
+    writer = start_mount("writer", writer=True, options=["--maintenance-interval=24h"])
+    for seed in range(4):
+        write_file(writer.latest / "x.bin", random.Random(seed).randbytes(2 << 20))
+    writer.kill()
+    for key in store.list_objects("volume/leases/"):
+        store.delete_object(key)
+    quota.max_bytes = 3 << 20
+    run_successfully("gc", url)
+    report_symptom_if(store.get_usage().stored_bytes > quota.max_bytes, "the old data remains")
