@@ -51,3 +51,4 @@ volume shows which commits it has, and those are exempt. Local files do not, so 
 **Cost.** Two or three requests, and only for a damaged version.
 
 **Test.** `test_backup_follows_only_the_replacement_of_an_intact_version`.
+Only a download shows that limit's damage, and the option asks for none. `test_backup_keeps_a_commit_whose_damage_was_not_verified` is the expected failure.

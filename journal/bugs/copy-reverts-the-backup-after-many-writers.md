@@ -13,3 +13,6 @@
 **Cost.** See that entry. A source on which an earlier release has opened over 256 writers since the last copy needs one `--replace`, unless a restore point shows its ancestry.
 
 **Test.** `only_a_rolled_back_source_is_refused_after_any_number_of_writers` and `source_is_refused_without_the_record_of_its_writers`.
+
+For formats 1 and 2, an older byte copy that has had 16 writers can equal an intact source in every object that a copy reads, if that source has refused the receipt. Refusing both would stop the backups of each such source whose writers are short jobs.
+`test_copy_refuses_a_rolled_back_source_of_format_2` is the expected failure.

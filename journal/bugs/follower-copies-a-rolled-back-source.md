@@ -11,3 +11,5 @@ Refusing every unknown ancestry was rejected: a follower's outage would have nee
 **Cost.** One GET and one PUT in the source every 10 s while it commits. Under the same conditions, a rollback to a backup from after the last receipt is still copied.
 
 **Test.** `test_receipt_decides_after_more_writers_than_the_source_records`.
+
+`test_follower_refuses_a_rolled_back_source_of_format_2` is the expected failure of what remains.

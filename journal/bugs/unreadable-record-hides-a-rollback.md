@@ -23,3 +23,4 @@ prove nothing, since a killed writer leaves them without a rollback too. The com
 
 **Test.** `test_verify_reports_a_rollback_beside_an_unreadable_record`, and
 `test_rollback_is_refused_although_its_only_record_is_unreadable`.
+`test_export_notices_a_rollback_whose_only_record_is_unreadable` is the expected failure of the limit.

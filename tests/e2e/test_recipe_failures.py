@@ -51,3 +51,12 @@ def test_erasure_can_be_repeated_after_the_deletion_of_the_volume(shipments_writ
     run_successfully("delete", URL, "--yes")
     run_program(*SHELL, shell_source)
     assert read_destinations() == ["Oslo", "Oslo"]
+
+
+def test_erasure_keeps_a_commit_that_has_followed_its_rewrite(shipments_writer, open_writer):
+    shipments_writer.close()
+    python_source, shell_source = read_recipe()
+    run_program(sys.executable, "-c", python_source)
+    open_writer(URL).execute("INSERT INTO shipments VALUES ('Turin')").close()
+    run_program(*SHELL, f"set +e\n{shell_source}")
+    assert read_destinations() == ["Oslo", "Oslo", "Turin"]
