@@ -8,6 +8,10 @@
 | With 60 standbys and a limit of 30 writes a second, commits took 10 to over 50 s | Heartbeats never wait, and took the whole limit. The commits yielded to them, at the lowest rate | Awaited writes do not wait while a round has more exempt requests than successes | `commits_do_not_yield_to_requests_that_never_wait` |
 | In a silent outage after a limit, a cached query waited for 27 s instead of 15 s | The limit outlived the replies, so a poll waited before its timeout began | The limit ends once requests have waited for a second without any reply | `a_silent_outage_ends_the_limit_within_two_seconds` |
 
+**A second cause** of the late outage is older, and left waits of 24 s. A reader starts no further poll while three are running and the last reply was a 503, also if those three have fallen silent.
+The poll that a later request needs then began only after their timeout. That limit now ends 2 s after the last reply, unless the polls wait for the shared rate.
+`a_silent_outage_after_a_limit_delays_no_request_by_a_second_timeout` in `crates/pailfs-engine/tests/bucket_limit.rs` tests it.
+
 **Failed attempt.** Exempting the awaited reads in the same way. In `no_writer_looks_dead_while_its_polls_are_deferred`, standbys then took 8 of 100 writers for dead.
 
 **Rejected, by reasoning.** Pacing the heartbeats. A late one causes a takeover.

@@ -3,6 +3,7 @@
 
 mod common;
 
+use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,12 +18,14 @@ use pailfs_store::{
     Backend, BucketLimits, Condition, ETag, ListCursor, ListPage, Object, Result, StoreError,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const VOLUME_COUNT: usize = 100;
 const SECOND: Duration = Duration::from_secs(1);
 const LATENCY: Duration = Duration::from_millis(100);
 const UNLIMITED: f64 = 1e9;
+/// The rate of a store that replies to no request.
+const SILENT: f64 = 0.0;
 
 /// A token bucket with a burst of one second.
 struct RequestLimit {
@@ -62,6 +65,9 @@ impl LimitedBackend {
         let request_count = self.limits.lock()[usize::from(is_write)].request_count;
         let arrival_delay = Duration::from_millis(u64::from(request_count) * 17 % 50);
         sleep(arrival_delay).await;
+        if self.limits.lock()[usize::from(is_write)].max_rate == SILENT {
+            return pending().await;
+        }
         let is_admitted = self.limits.lock()[usize::from(is_write)].admit_request();
         sleep(LATENCY - arrival_delay).await;
         is_admitted.then_some(()).ok_or_else(|| StoreError::Throttled("503".into()))
@@ -195,4 +201,29 @@ async fn no_lease_ends_while_its_renewals_are_deferred() {
     snapshots.iter().for_each(|snapshot| snapshot.check_lease().unwrap());
     let ratio = f64::from(tenants.limits.lock()[1].request_count) / 90.0 / 90.0;
     assert!(ratio < 1.5, "ratio={ratio}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_outage_after_a_limit_delays_no_request_by_a_second_timeout() {
+    let tenants = Tenants::open(Options::default()).await;
+    tenants.set_limits([8.0, UNLIMITED]);
+    let outage_at = Instant::now() + 22 * SECOND;
+    let start_outage = async {
+        sleep_until(outage_at).await;
+        tenants.set_limits([SILENT; 2]);
+    };
+    let measure_wait = async |reader: &Reader| {
+        while outage_at.elapsed() < 4 * SECOND {
+            reader.record_activity();
+            drop(timeout(SECOND / 4, reader.wait_for_head(10 * SECOND)).await);
+            sleep(SECOND / 4).await;
+        }
+        let started_at = Instant::now();
+        reader.wait_for_head(Duration::ZERO).await.unwrap();
+        started_at.elapsed()
+    };
+    let (mut waits, ()) =
+        tokio::join!(join_all(tenants.readers.iter().map(measure_wait)), start_outage);
+    waits.sort();
+    assert!(waits[VOLUME_COUNT - 1] < 17 * SECOND, "{waits:?}");
 }

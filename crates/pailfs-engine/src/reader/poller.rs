@@ -169,8 +169,11 @@ impl Poller {
     fn start_poll_on(self: &Arc<Self>, store: &Store, max_age: Duration) {
         let mut state = self.state.lock();
         let now = self.volume.get_time();
+        // Throttled polls get replies, unless they wait for the bucket's limit or an outage has begun.
+        let is_silent = now > store.get_last_reply_time() + SLOW_POLL_DURATION
+            && !store.has_bucket_read_limit();
         let is_saturated =
-            state.running_count >= MAX_THROTTLED_POLLS && self.volume.store.is_throttling();
+            state.running_count >= MAX_THROTTLED_POLLS && store.is_throttling() && !is_silent;
         let age = now - state.last_started_at;
         // One further poll tests whether only the connection is slow.
         let is_receiving = (state.running_count > 1 || age < SLOW_DOWNLOAD_DURATION)
