@@ -32,7 +32,7 @@ Six daemons with 1.6 GB of `tenant_fleet` data. The measured one has four reader
 | Reads a second, at 100 requests a second | about 68 | | about 28 |
 
 Changes 2 and 3 were not separated there, and the later builds also have other changes of the reader. This index has 7,000 chunks, so a full-size one should gain more.
-Change 3 costs up to 1 MiB for each snapshot that a process holds.
+Change 3 costs up to 1 MiB for each snapshot, and [16 MiB for a process](bugs/recent-reads-grow-with-the-volume-count.md).
 
 ## Options not taken
 

@@ -2,24 +2,32 @@
 //! replays it, so they request the same headers, digests and bytes of the WAL several times.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 use crate::Result;
 
 const MAX_TOTAL_BYTES: usize = 1 << 20;
+/// The limit of all snapshots together, since no other memory limit covers their reads.
+const MAX_PROCESS_BYTES: usize = 16 << 20;
 /// The limit of reads, and the separate limit of digests.
 const MAX_ENTRY_COUNT: usize = 16;
 
+/// The bytes that the snapshots of this process may still keep.
+static AVAILABLE_BYTES: AtomicUsize = AtomicUsize::new(MAX_PROCESS_BYTES);
+
+/// Its content is charged to `available_bytes` until it is dropped.
 struct Read {
+    available_bytes: &'static AtomicUsize,
     file_id: u64,
     offset: u64,
     content: Vec<u8>,
 }
 
 /// Both lists are in the order of insertion. No lock is held during a request.
-#[derive(Default)]
 pub(crate) struct RecentReads {
+    available_bytes: &'static AtomicUsize,
     reads: Mutex<VecDeque<Read>>,
     /// Each has its file id and the length of its prefix.
     digests: Mutex<VecDeque<((u64, u64), u128)>>,
@@ -32,7 +40,23 @@ impl Read {
     }
 }
 
+impl Drop for Read {
+    fn drop(&mut self) {
+        self.available_bytes.fetch_add(self.content.len(), Relaxed);
+    }
+}
+
+impl Default for RecentReads {
+    fn default() -> Self {
+        Self::new(&AVAILABLE_BYTES)
+    }
+}
+
 impl RecentReads {
+    fn new(available_bytes: &'static AtomicUsize) -> Self {
+        Self { available_bytes, reads: Mutex::default(), digests: Mutex::default() }
+    }
+
     /// Fills `buffer` from a recent read that contains its range, or else with `request`.
     pub fn read_at(
         &self,
@@ -53,11 +77,23 @@ impl RecentReads {
         request(buffer)?;
         if length <= MAX_TOTAL_BYTES {
             let mut reads = self.reads.lock();
-            reads.push_back(Read { file_id, offset, content: buffer.to_vec() });
-            while reads.len() > MAX_ENTRY_COUNT
-                || reads.iter().map(|read| read.content.len()).sum::<usize>() > MAX_TOTAL_BYTES
+            while reads.len() >= MAX_ENTRY_COUNT
+                || reads.iter().map(|read| read.content.len()).sum::<usize>() + length
+                    > MAX_TOTAL_BYTES
             {
                 reads.pop_front();
+            }
+            let available_bytes = self.available_bytes;
+            if available_bytes
+                .fetch_update(Relaxed, Relaxed, |bytes| bytes.checked_sub(length))
+                .is_ok()
+            {
+                reads.push_back(Read {
+                    available_bytes,
+                    file_id,
+                    offset,
+                    content: buffer.to_vec(),
+                });
             }
         }
         Ok(())
@@ -120,6 +156,19 @@ mod tests {
         let reads = [first, second, third, large, large, second, third, first];
         let expected = [true, true, true, true, true, false, false, true];
         assert_eq!(reads.map(|read| is_requested(&recent, read)), expected);
+    }
+
+    #[test]
+    fn snapshots_share_one_limit_until_they_are_dropped() {
+        static AVAILABLE_BYTES: AtomicUsize = AtomicUsize::new(250);
+        let [first, second, third] = [(); 3].map(|()| RecentReads::new(&AVAILABLE_BYTES));
+        let read_twice = |recent: &RecentReads| [(); 2].map(|()| is_requested(recent, (1, 0, 100)));
+        let expected = [[true, false], [true, false], [true, true]];
+        assert_eq!([&first, &second, &third].map(read_twice), expected);
+        drop(first);
+        assert_eq!(read_twice(&third), [true, false]);
+        drop((second, third));
+        assert_eq!(AVAILABLE_BYTES.load(Relaxed), 250);
     }
 
     #[test]
