@@ -72,7 +72,18 @@ The parser can copy an expression elsewhere. So an entry is checked once against
 
 A statement's work was elapsed time. On a busy machine, waiting for a core made it look long, so it woke the workers: they took 0.3 ms for each request on quiet cores, and 1.2 on busy ones.
 Work is now CPU time, and the calling thread wakes the workers between its tasks. The timer remains as a bound, at three times the delay.
-**The cost:** a long statement of a usually short shape that stays inside one task gets its workers after 24 ms instead of 8.
+
+At first, a statement that stayed inside one task got its workers only at that bound: after 24 ms instead of 8, or 6 instead of 2. I took that for rare, but [every scan that builds equality indexes is one](time-breakdown.md).
+The timer now fires after the delay, and reads the calling thread's CPU clock. If more than a quarter of the delay is left, it waits for that remainder.
+A check for each chunk would miss a build, and a wake-up for each build would miss other long tasks.
+
+| A usually short statement that computes inside one task, 80 executions on a loaded machine | `c98c3b9c` | `c931cebc` | With the CPU clock |
+|---|---|---|---|
+| Time until a worker runs, ms: first decile; median | 10.8; 13.9 | 27.0; 29.7 | 11.6; 17.6 |
+
+**The cost:** on a busy machine, the timer's thread runs up to nine times for a statement that outlasts its delay, instead of at most once. Workers that start earlier also use some CPU time.
+In one run side by side, at a load average above 150, the median `top customers` took 15.8 ms of it instead of 14.4 (`c98c3b9c`: 14.4), and `month by day` 13.6 instead of 12.1 (14.8). No other panel's rose by over 0.1 ms.
+That run's median latencies were equal or up to 29% higher, and mostly below those of `c98c3b9c`.
 
 ## What failed
 

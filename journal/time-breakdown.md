@@ -156,7 +156,23 @@ These were measured on one machine. The fleet measured only their sum. Each entr
 | Python: p99; CPU time of a request, ms | 17.3, 19.6, 18.3; 5.3, 5.7, 5.7 | 19.2, 22.5, 19.2; 5.2, 5.7, 4.3 |
 | `ATTACH`: the same | 20.0, 21.0, 16.4; 5.4, 5.7, 4.9 | 20.8, 23.7, 19.7; 5.3, 5.6, 5.0 |
 
-The p99 is 1 to 3 ms higher in each pair, although the ranges overlap. The bug fixes since that release had already shown such a rise through Python. Its cause is unknown.
+The p99 is 1 to 3 ms higher in each pair, although the ranges overlap. The bug fixes since that release had already shown such a rise through Python, at `157215db`.
+
+Nine more pairs through Python compared `c98c3b9c` with `c931cebc`. These five were undisturbed:
+
+| ms | `c98c3b9c` | `c931cebc` |
+|---|---|---|
+| p99 of all requests | 17.9, 17.2, 16.6, 18.8, 16.5 | 19.5, 18.1, 21.7, 21.0, 20.1 |
+| p50 of `top customers` | 8.1, 8.2, 7.9, 7.6, 7.8 | 9.6, 9.4, 10.1, 9.7, 9.1 |
+| CPU time of a request | 5.3, 5.3, 5.0, 5.7, 5.4 | 4.7, 4.9, 5.2, 5.3, 4.9 |
+
+The other panels were equal or faster. One more pair, with only the old build undisturbed, had a p99 of 17.9 against 27. Three on a contended host had 28.7, 38.5 and 36.2 against 43.3, 36.1 and 42.3.
+
+**That panel does the same work as before, but its workers started later.** In so short a run, about half of its executions build equality copies of `customer_id` and `channel`, with 10 to 40 ms of CPU time on the loaded test machine.
+Both builds do that in the same executions, with nearly equal counters of `equality`. A task that builds returns few chunks, so it seldom ends. Since `86e6e645`, only the end of a task checked the delay of the wake-ups,
+and the timer woke the workers after three times that delay. [The timer now checks the CPU time itself](request-cpu-time.md#wake-ups).
+
+The late wake-up was measured directly. Its share of the p99 was not, for lack of an idle machine. It cannot explain the rise at `157215db`, which precedes it.
 
 ## One slow machine is the fleet's p99
 

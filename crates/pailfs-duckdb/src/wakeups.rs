@@ -1,10 +1,13 @@
 //! Delays the wake-ups of DuckDB's worker threads, so that a short statement runs on the thread
 //! that submitted it. Its tasks are in DuckDB's queue as usual, and that thread takes them.
 //!
+//! A delay counts the CPU time of the statement's tasks: a worker cannot help a thread that waits
+//! for a core.
+//!
 //! Invariants:
 //!
-//! - A wake-up is either delivered within its delay, or its statement has ended. So a client that
-//!   runs no task itself, or that is stuck in one, still gets its result.
+//! - A wake-up is either delivered within `TIMEOUT_PER_DELAY` times its delay, or its statement has
+//!   ended. So a client that runs no task itself, or that is stuck in one, still gets its result.
 //! - Once a statement's workers have been woken, none of its wake-ups is deferred.
 //!
 //! The timer is a `timerfd`, which a short statement arms and disarms without a context switch.
@@ -20,11 +23,20 @@ use rustix::time::{
     timerfd_settime,
 };
 
+/// The bound of the elapsed time, as a multiple of the delay.
+const TIMEOUT_PER_DELAY: u32 = 3;
+/// The timer ignores a remainder below the delay divided by this, which bounds its checks.
+const MAX_CHECKS_PER_DELAY: u32 = 4;
+
 /// The worker threads of a DuckDB instance.
 pub trait Workers: Send + Sync + 'static {
     /// Wakes a worker for each queued task, and at most `max_count`. Is called only between a
     /// statement's `defer_wakeups` and its `end_statement`.
     fn wake_workers(&self, max_count: u64);
+
+    /// Returns the CPU time that is left of the delay of the statement `id`. Is called only between
+    /// its `defer_wakeups` and its `end_statement`.
+    fn read_remaining_delay(&self, id: u64) -> Duration;
 }
 
 /// The deferred wake-ups of an instance's running statements.
@@ -45,9 +57,21 @@ struct State {
 
 struct Statement {
     id: u64,
-    /// `None` once the workers have been woken.
+    /// The time of the timer's next check. `None` once the workers have been woken.
     deadline: Option<Instant>,
+    started_at: Instant,
+    delay: Duration,
     wakeup_count: u64,
+}
+
+impl Statement {
+    /// Returns the time of the next check, which is at most `now` if the wake-ups are due.
+    fn compute_deadline(&self, now: Instant, remaining_delay: Duration) -> Instant {
+        if remaining_delay <= self.delay / MAX_CHECKS_PER_DELAY {
+            return now;
+        }
+        (now + remaining_delay).min(self.started_at + TIMEOUT_PER_DELAY * self.delay)
+    }
 }
 
 impl DeferredWakeups {
@@ -69,8 +93,9 @@ impl DeferredWakeups {
             statement.wakeup_count += count;
             return statement.deadline.is_some();
         }
-        let deadline = (!state.is_closed).then(|| Instant::now() + delay);
-        state.statements.push(Statement { id, deadline, wakeup_count: count });
+        let started_at = Instant::now();
+        let deadline = (!state.is_closed).then(|| started_at + delay);
+        state.statements.push(Statement { id, deadline, started_at, delay, wakeup_count: count });
         self.0.update_timer(&mut state);
         deadline.is_some()
     }
@@ -109,8 +134,14 @@ impl Shared {
                 return self.deliver_wakeups(&mut state, |_| true);
             }
             state.armed_deadline = None;
-            let now = Some(Instant::now());
-            self.deliver_wakeups(&mut state, |statement| statement.deadline <= now);
+            let now = Instant::now();
+            for statement in &mut state.statements {
+                if statement.deadline.is_some_and(|deadline| deadline <= now) {
+                    let remaining_delay = self.workers.read_remaining_delay(statement.id);
+                    statement.deadline = Some(statement.compute_deadline(now, remaining_delay));
+                }
+            }
+            self.deliver_wakeups(&mut state, |statement| statement.deadline <= Some(now));
         }
     }
 
@@ -149,10 +180,16 @@ mod tests {
     use super::*;
 
     const LONG_DELAY: Duration = Duration::from_secs(3600);
+    /// The id of the only statement that uses no CPU time.
+    const WAITING_ID: u64 = 100;
 
     impl Workers for Sender<u64> {
         fn wake_workers(&self, max_count: u64) {
             self.send(max_count).unwrap();
+        }
+
+        fn read_remaining_delay(&self, id: u64) -> Duration {
+            if id == WAITING_ID { LONG_DELAY } else { Duration::ZERO }
         }
     }
 
@@ -181,6 +218,28 @@ mod tests {
         assert!(!wakeups.end_statement(1));
         assert!(wakeups.defer_wakeups(1, 2, delay));
         assert_eq!(receiver.recv(), Ok(2));
+    }
+
+    #[test]
+    fn statement_without_cpu_time_gets_workers_at_its_timeout() {
+        let (wakeups, receiver) = start_wakeups();
+        let (started_at, delay) = (Instant::now(), Duration::from_millis(5));
+        assert!(wakeups.defer_wakeups(WAITING_ID, 4, delay));
+        assert_eq!(receiver.recv(), Ok(4));
+        assert!(started_at.elapsed() >= TIMEOUT_PER_DELAY * delay);
+    }
+
+    #[test]
+    fn deadline_follows_the_remaining_cpu_time_until_the_timeout() {
+        let (started_at, delay) = (Instant::now(), Duration::from_millis(8));
+        let statement = Statement { id: 1, deadline: None, started_at, delay, wakeup_count: 1 };
+        let compute_deadline_ms = |(elapsed_ms, remaining_ms)| {
+            let now = started_at + Duration::from_millis(elapsed_ms);
+            let deadline = statement.compute_deadline(now, Duration::from_millis(remaining_ms));
+            (deadline - started_at).as_millis()
+        };
+        let checks = [(8, 0), (8, 2), (8, 3), (16, 5), (20, 8), (30, 8)];
+        assert_eq!(checks.map(compute_deadline_ms), [8, 8, 11, 21, 24, 24]);
     }
 
     #[test]

@@ -13,6 +13,8 @@
 #include "reuse/request_private_members.hpp"
 #include "reuse/reuse_cache.hpp"
 
+#include <ctime>
+#include <pthread.h>
 #include <thread>
 
 namespace pailfs {
@@ -26,10 +28,6 @@ constexpr const char *SCHEDULE_TASKS_SYMBOL =
     "EEENS_17TaskSchedulerTypeE";
 constexpr const char *LAUNCH_SYMBOL = "_ZN6duckdb8Pipeline15LaunchScanTasksERNS_10shared_ptrINS_5EventELb1EEEm";
 
-// The delay of a wake-up counts the CPU time of the statement's tasks: a worker cannot help a thread that waits for a
-// core. A timer bounds the elapsed time at this multiple of it, for a thread that stays in one task or runs none.
-constexpr uint64_t TIMEOUT_PER_DELAY = 3;
-
 atomic<void *> stock_schedule_task, stock_schedule_tasks, stock_launch;
 
 using SharedWakeups = std::shared_ptr<rust::Box<Wakeups>>;
@@ -40,6 +38,7 @@ struct InstanceWorkers : WorkerHost {
 	void WakeWorkers(uint64_t max_count) const override {
 		scheduler.Signal(MinValue<idx_t>(max_count, scheduler.GetNumberOfTasks()));
 	}
+	uint64_t ReadRemainingDelay(uint64_t id) const override;
 
 	TaskScheduler &scheduler;
 };
@@ -84,6 +83,7 @@ public:
 		}
 		prediction = (*wakeups)->predict_work({const_data_ptr_cast(text.data()), text.size()});
 		calling_thread = std::this_thread::get_id();
+		due_cpu_nanoseconds = 0;
 		// A client that only polls its results would wait for the whole delay.
 		auto does_client_run_tasks = has_client_run_task.exchange(false);
 		is_deferring =
@@ -97,18 +97,37 @@ public:
 
 	// Wakes workers for `count` tasks that are already queued, now or later.
 	void RequestWakeups(TaskScheduler &scheduler, idx_t count) {
-		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count, GetTimeout())) {
+		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count, prediction.wakeup_delay_nanoseconds)) {
 			scheduler.Signal(count);
 		}
+	}
+
+	// The timer's thread calls this, since the calling thread can spend the whole delay inside one task.
+	uint64_t ReadRemainingDelay() const {
+		uint64_t due_nanoseconds = due_cpu_nanoseconds;
+		if (due_nanoseconds == 0) {
+			return prediction.wakeup_delay_nanoseconds;
+		}
+		timespec time {};
+		// This fails if the calling thread has exited.
+		if (clock_gettime(calling_thread_clock, &time) != 0) {
+			return 0;
+		}
+		return due_nanoseconds - MinValue<uint64_t>(due_nanoseconds, time.tv_sec * 1'000'000'000 + time.tv_nsec);
 	}
 
 	void OnTaskStart(ClientContext &) override {
 		if (!has_prediction) {
 			return;
 		}
-		work_nanoseconds -= read_thread_cpu_nanoseconds();
+		auto cpu_nanoseconds = read_thread_cpu_nanoseconds();
+		work_nanoseconds -= cpu_nanoseconds;
 		if (std::this_thread::get_id() == calling_thread) {
 			has_client_run_task = true;
+			if (clockid_t clock = 0; due_cpu_nanoseconds == 0 && pthread_getcpuclockid(pthread_self(), &clock) == 0) {
+				calling_thread_clock = clock;
+				due_cpu_nanoseconds = cpu_nanoseconds + prediction.wakeup_delay_nanoseconds;
+			}
 		} else {
 			// This thread is either reading a block for the statement, or has used up the wake-up of another's task.
 			DeliverWakeups();
@@ -137,13 +156,9 @@ public:
 	}
 
 private:
-	uint64_t GetTimeout() const {
-		return TIMEOUT_PER_DELAY * prediction.wakeup_delay_nanoseconds;
-	}
-
 	void DeliverWakeups() {
 		if (is_deferring.exchange(false)) {
-			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, GetTimeout());
+			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, prediction.wakeup_delay_nanoseconds);
 			(*wakeups)->deliver_wakeups(CastPointerToValue(this));
 		}
 	}
@@ -157,7 +172,15 @@ private:
 	atomic<bool> has_client_run_task {true};
 	// The sum of the threads' CPU times at the ends of the tasks, less that at their starts.
 	atomic<uint64_t> work_nanoseconds {0};
+	// The time of `calling_thread_clock` at which the delay ends, or 0 before the calling thread's first task.
+	atomic<uint64_t> due_cpu_nanoseconds {0};
+	atomic<clockid_t> calling_thread_clock {0};
 };
+
+// `id` is the address of a StatementWakeups, whose destructor ends its statement.
+uint64_t InstanceWorkers::ReadRemainingDelay(uint64_t id) const {
+	return reinterpret_cast<const StatementWakeups *>(cast_uint64_to_pointer(id))->ReadRemainingDelay();
+}
 
 // One of a pipeline's parallel tasks. It does nothing if another has finished before it starts, since the pipeline
 // would have given the same result with fewer threads. Its operators' states would cost as much as a short scan.

@@ -19,6 +19,7 @@ pub(crate) mod ffi {
 
         type WorkerHost;
         fn WakeWorkers(self: &WorkerHost, max_count: u64);
+        fn ReadRemainingDelay(self: &WorkerHost, id: u64) -> u64;
     }
 
     extern "Rust" {
@@ -32,7 +33,7 @@ pub(crate) mod ffi {
     }
 }
 
-// SAFETY: The host only signals DuckDB's scheduler, which any thread may do.
+// SAFETY: The host only signals DuckDB's scheduler and reads atomics and clocks, which any thread may do.
 unsafe impl Send for ffi::WorkerHost {}
 // SAFETY: As above.
 unsafe impl Sync for ffi::WorkerHost {}

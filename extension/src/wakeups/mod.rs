@@ -21,6 +21,10 @@ impl Workers for HostWorkers {
     fn wake_workers(&self, max_count: u64) {
         self.0.WakeWorkers(max_count);
     }
+
+    fn read_remaining_delay(&self, id: u64) -> Duration {
+        Duration::from_nanos(self.0.ReadRemainingDelay(id))
+    }
 }
 
 fn start_wakeups(host: UniquePtr<WorkerHost>) -> std::io::Result<Box<Wakeups>> {
