@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from e2e.commands import list_names, run_expecting_error, run_successfully
+from e2e.commands import list_names, run_expecting_error, run_successfully, start_command
 from e2e.conftest import network_namespace  # noqa: F401
 from e2e.daemons import run_status_listing
 from e2e.support import count_rows, wait_until
@@ -28,6 +28,20 @@ def test_database_with_a_wal_is_exported_into_a_mount(
     assert list_names(tmp_path / "work") == set()
     target.kill()
     assert count_rows(open_reader(target_url)) == 1
+
+
+def test_export_into_a_mount_has_a_private_work_directory(
+    store, url, open_writer, start_mount, cleanup, tmp_path, monkeypatch
+):
+    with open_writer() as writer:
+        writer.execute("CREATE TABLE items AS SELECT hash(range) FROM range(1_000_000)")
+    target = start_mount("target", writer=True, url=store.get_url("target"))
+    (tmp_path / "work").mkdir()
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "work"))
+    store.add_rule("pause", method="GET", key_contains="volume/logs/")
+    start_command(cleanup, "export", url, target.latest / "copy.duckdb")
+    wait_until(lambda: list_names(tmp_path / "work"))
+    assert [path.stat().st_mode & 0o777 for path in (tmp_path / "work").iterdir()] == [0o700]
 
 
 @pytest.mark.usefixtures("network_namespace")

@@ -1,6 +1,8 @@
 //! `pailfs export`.
 
 use std::collections::BTreeSet;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, ensure};
@@ -105,7 +107,8 @@ fn create_work_directory(parent: &Path) -> Result<TempDir> {
         true => &std::env::temp_dir(),
         false => parent,
     };
-    let create = |()| tempfile::Builder::new().prefix(".pailfs-export-").tempdir_in(parent);
-    let directory = std::fs::create_dir_all(parent).and_then(create);
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".pailfs-export-").permissions(Permissions::from_mode(0o700));
+    let directory = std::fs::create_dir_all(parent).and_then(|()| builder.tempdir_in(parent));
     directory.with_context(|| format!("cannot create a file in {parent:?}"))
 }
