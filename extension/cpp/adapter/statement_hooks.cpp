@@ -87,7 +87,7 @@ void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
 	if (info.name.empty()) {
 		info.name = DeriveDatabaseName(path);
 	}
-	if (info.on_conflict == OnCreateConflict::IGNORE_ON_CONFLICT) {
+	if (info.on_conflict != OnCreateConflict::ERROR_ON_CONFLICT) {
 		RequestAttachLock(input.context, info.name);
 		// Each execution of a prepared statement must request the lock.
 		input.binder.GetStatementProperties().always_require_rebind = true;

@@ -1,5 +1,6 @@
-// Serializes the attaches of one name or one volume in an instance. DuckDB evaluates IF NOT EXISTS before it calls the
-// extension, and takes the name only afterwards, so a pool's concurrent attaches would fail, or open several writers.
+// Serializes the attaches of one name or one volume in an instance. DuckDB evaluates IF NOT EXISTS and OR REPLACE
+// before it calls the extension, and takes the name only afterwards, so a pool's concurrent attaches would fail, or
+// open several writers.
 //
 // Reproduction: journal/duckdb-faults/concurrent_attach_if_not_exists_fails.py
 #pragma once
