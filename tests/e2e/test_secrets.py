@@ -112,6 +112,7 @@ def tokens(store, url, store_secret, monkeypatch, tmp_path):
     return tokens
 
 
+@pytest.mark.emulator_only
 @pytest.mark.parametrize("is_valid_at_attach", [True, False])
 def test_expired_keys_of_a_credential_chain_secret_are_renewed(
     url, connection, tokens, monkeypatch, is_valid_at_attach
