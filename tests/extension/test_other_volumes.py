@@ -103,6 +103,28 @@ def test_commit_succeeds_after_the_fence_of_a_detached_volume(
     assert fetch_row(attach("reader", url=other_url), "FROM orders") == (0,)
 
 
+@pytest.mark.parametrize("table", ["other.orders", "memory.orders"])
+@pytest.mark.parametrize("is_fenced", [False, True], ids=["working", "fenced"])
+def test_commit_with_a_sequence_of_another_volume_states_its_true_outcome(
+    attach, writer, table, is_fenced
+):
+    writer.execute(f"""
+        CREATE SEQUENCE ids; CREATE TABLE memory.orders (id INT);
+        PREPARE add_order AS INSERT INTO {table} VALUES ($1);
+        BEGIN; FROM db.items LIMIT 1; EXECUTE add_order(nextval('db.ids'))
+    """)
+    if is_fenced:
+        attach("successor", writer=True)
+        outcome = "was not saved$" if table == "other.orders" else "the rows are committed"
+        with pytest.raises(duckdb.TransactionException, match=f"writer fenced.*{outcome}"):
+            writer.execute("COMMIT")
+    else:
+        writer.execute("COMMIT")
+        assert fetch_row(attach("successor", writer=True), "SELECT nextval('ids')") == (2,)
+    expected_rows = [] if is_fenced and table == "other.orders" else [(1,)]
+    assert writer.execute(f"FROM {table}").fetchall() == expected_rows
+
+
 def test_detach_without_a_transaction_checkpoints(attach, writer):
     writer.execute("INSERT INTO items VALUES (1); USE other; DETACH db")
     assert list(get_status(attach("reader"))["daemon"]["files"]) == ["pailfs.duckdb"]

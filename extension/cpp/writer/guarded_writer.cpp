@@ -59,6 +59,7 @@ struct WriteScope {
 };
 
 constexpr const char *NOT_SAVED = "the transaction was not saved";
+constexpr const char *UNKNOWN_OUTCOME = "the outcome of the commit is unknown";
 
 // Returns `error`, of a commit that has been rolled back or never applied, with that outcome in its message.
 ErrorData AddNotSavedOutcome(const ErrorData &error) {
@@ -66,6 +67,17 @@ ErrorData AddNotSavedOutcome(const ErrorData &error) {
 		return error;
 	}
 	return ErrorData(error.Type(), error.RawMessage() + "; " + NOT_SAVED);
+}
+
+// Whether the rows of the connection's transaction are in another database, which has committed them.
+bool HasCommittedOtherDatabase(optional_ptr<MetaTransaction> meta_transaction) {
+	auto modified_database = meta_transaction ? meta_transaction->ModifiedDatabase() : nullptr;
+	if (!modified_database) {
+		return false;
+	}
+	auto &entries = GetDatabaseTransactions(*meta_transaction);
+	auto entry = entries.find(*modified_database);
+	return entry != entries.end() && entry->second.state == TransactionState::COMMITTED;
 }
 
 } // namespace
@@ -107,6 +119,7 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 	std::optional<rust::Box<SigintDeferral>> sigint_deferral;
 	try {
 		EndReadsOfOtherWriters(transaction);
+		CommitSequencesOfOtherWriters(context, duck_transaction);
 		SaveSequenceValues(context, duck_transaction);
 		if (duck_transaction.ChangesMade()) {
 			EnableCancellation(context);
@@ -117,9 +130,10 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 			}
 		}
 	} catch (std::exception &exception) {
-		auto has_changes = duck_transaction.ChangesMade();
+		auto is_refused =
+		    duck_transaction.ChangesMade() && !HasCommittedOtherDatabase(FindMetaTransaction(duck_transaction));
 		RollbackGuarded(transaction);
-		return has_changes ? AddNotSavedOutcome(ErrorData(exception)) : ErrorData(exception);
+		return is_refused ? AddNotSavedOutcome(ErrorData(exception)) : ErrorData(exception);
 	}
 	return CommitGuarded(context, transaction, sigint_deferral.has_value());
 }
@@ -129,17 +143,24 @@ ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transactio
 	bool is_unknown = false;
 	// An exception, unlike a returned error, can follow a saved commit.
 	bool is_refused = false;
+	auto has_saved_rows =
+	    has_changes && HasCommittedOtherDatabase(FindMetaTransaction(transaction.Cast<DuckTransaction>()));
 	auto error = scope.RunOperation([&] {
 		auto result = WriterManager::CommitTransaction(context, transaction);
 		is_unknown = HasUnknownOutcome(result);
 		is_refused = has_changes && result.HasError();
 		return result;
 	});
+	if (error.HasError() && has_saved_rows) {
+		return ErrorData(ExceptionType::TRANSACTION,
+		                 error.RawMessage() +
+		                     "; the rows are committed, but a sequence of another database can repeat values");
+	}
 	auto has_ended = error.HasError() && has_changes && HasFailed(writer);
 	if (!has_ended && !is_unknown) {
 		return is_refused ? AddNotSavedOutcome(error) : error;
 	}
-	auto outcome = StringUtil::Format("%s, and %s", is_unknown ? "the outcome of the commit is unknown" : NOT_SAVED,
+	auto outcome = StringUtil::Format("%s, and %s", is_unknown ? UNKNOWN_OUTCOME : NOT_SAVED,
 	                                  has_ended ? "the writer has ended"
 	                                            : "the writer's next transaction sees it if it was saved");
 	// DuckDB's CLI prints no error of a statement that Ctrl-C has interrupted.
@@ -163,6 +184,29 @@ void GuardedWriterManager::EndReadsOfOtherWriters(Transaction &transaction) {
 			entry.state = TransactionState::ROLLED_BACK;
 			manager->RollbackGuarded(entry.transaction);
 		}
+	}
+}
+
+// DuckDB does not count a `nextval` among the arguments of an EXECUTE as a write, so a second volume can have changes.
+void GuardedWriterManager::CommitSequencesOfOtherWriters(ClientContext &context, DuckTransaction &transaction) {
+	auto meta_transaction = FindMetaTransaction(transaction);
+	if (!meta_transaction || meta_transaction->ModifiedDatabase().get() != &db) {
+		return;
+	}
+	for (auto &[database, entry] : GetDatabaseTransactions(*meta_transaction)) {
+		auto is_pending = &database.get() != &db && entry.state == TransactionState::UNCOMMITTED;
+		auto manager = is_pending ? dynamic_cast<GuardedWriterManager *>(&entry.transaction.manager) : nullptr;
+		if (!manager) {
+			continue;
+		}
+		entry.state = TransactionState::ROLLED_BACK;
+		if (auto error = manager->CommitTransaction(context, entry.transaction); error.HasError()) {
+			// Its outcome concerns only the sequence, and would contradict that of the rows.
+			auto &message = error.RawMessage();
+			auto end = MinValue(message.rfind(string("; ") + NOT_SAVED), message.rfind(string("; ") + UNKNOWN_OUTCOME));
+			throw IOException("%s", message.substr(0, end));
+		}
+		entry.state = TransactionState::COMMITTED;
 	}
 }
 

@@ -31,6 +31,8 @@ private:
 	void RollbackGuarded(Transaction &transaction);
 	// Ends the read-only transactions that the connection of `transaction` has on other writers.
 	void EndReadsOfOtherWriters(Transaction &transaction);
+	// Commits its remaining transactions on other writers, so that no failure can follow the commit of its rows.
+	void CommitSequencesOfOtherWriters(ClientContext &context, DuckTransaction &transaction);
 };
 
 // Returns the error of `operation`, which is a rollback or a checkpoint.
