@@ -16,4 +16,6 @@ identity. Comparing its key id with the providers' works only for providers that
 
 **Cost.** After the expiry, the daemon has the identity of the process's default chain, even if the secret named another profile. `REFRESH auto` keeps the profile.
 
-**Test.** The last three tests of `tests/e2e/test_secrets.py`. They edit a stored `http` secret, since the tests lack the `aws` extension.
+**Gap,** found by another independent tester (a model): the load ran inside the request, whose timeout cancelled a provider of 15 s each time. It now has a task of its own.
+
+**Test.** The last four tests of `tests/e2e/test_secrets.py`. They edit a stored `http` secret, since the tests lack the `aws` extension.

@@ -132,6 +132,23 @@ def test_expired_keys_of_a_credential_chain_secret_are_renewed(
         connection.close()
 
 
+@pytest.mark.emulator_only
+def test_provider_that_is_slower_than_a_request_timeout_renews_a_secret(
+    url, connection, tokens, monkeypatch, tmp_path
+):
+    [provider_token] = tokens.expiry_by_token
+    tokens.expiry_by_token["initial"] = tokens.expiry_by_token[provider_token]
+    command = f"sh -c 'echo call >> {tmp_path}/calls; sleep 14; cat {tmp_path}/keys'"
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = {command}\n")
+    with MockServer(tokens.handle_store_request) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db; CREATE TABLE db.items (id INT)")
+        del tokens.expiry_by_token["initial"]
+        connection.execute("INSERT INTO db.items VALUES (1); DETACH db")
+    assert provider_token in tokens.accepted_tokens
+    assert (tmp_path / "calls").read_text() == "call\n"
+
+
 def test_denied_keys_of_a_credential_chain_secret_are_not_replaced(
     url, connection, tokens, monkeypatch
 ):

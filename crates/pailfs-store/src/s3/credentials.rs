@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use aws_config::default_provider::credentials::DefaultCredentialsChain;
@@ -19,7 +19,7 @@ use aws_smithy_http_client::tls::{Provider, TlsContext, TrustStore};
 use aws_smithy_http_client::{Builder, Connector};
 use aws_types::os_shim_internal::Env;
 use aws_types::sdk_config::SharedHttpClient;
-use tokio::sync::OnceCell;
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::clock::SigningClock;
@@ -38,7 +38,9 @@ pub(super) struct SigningKeys {
     initial_keys: Option<Credentials>,
     providers: ProviderChain,
     /// Empty only while `initial_keys` are in use.
-    cache: OnceCell<CredentialCache<Credentials>>,
+    cache: Arc<OnceLock<CredentialCache<Credentials>>>,
+    /// Held by the task that fills `cache`.
+    load_lock: Arc<Mutex<()>>,
 }
 
 impl SigningKeys {
@@ -46,10 +48,12 @@ impl SigningKeys {
         let keys = Self {
             initial_keys: read_initial_keys(settings),
             providers: ProviderChain { settings: settings.clone(), clock },
-            cache: OnceCell::new(),
+            cache: Arc::default(),
+            load_lock: Arc::default(),
         };
         if keys.initial_keys.is_none() {
-            keys.start_providers().await?;
+            let cache = CredentialCache::load(keys.providers.clone()).await?;
+            keys.cache.get_or_init(|| cache);
         }
         Ok(keys)
     }
@@ -60,13 +64,23 @@ impl SigningKeys {
     }
 
     pub fn has_initial_keys_in_use(&self) -> bool {
-        !self.cache.initialized()
+        self.cache.get().is_none()
     }
 
-    /// Replaces the initial keys, unless another call has.
+    /// Replaces the initial keys, unless another call has. The load outlasts the timeout of the
+    /// request that starts it.
     pub async fn start_providers(&self) -> Result<()> {
-        let load_cache = || Box::pin(CredentialCache::load(self.providers.clone()));
-        self.cache.get_or_try_init(load_cache).await.map(drop)
+        let guard = self.load_lock.clone().lock_owned().await;
+        let (cache, providers) = (self.cache.clone(), self.providers.clone());
+        let task = tokio::spawn(async move {
+            let _guard = guard;
+            if cache.get().is_none() {
+                let loaded = CredentialCache::load(providers).await?;
+                cache.get_or_init(|| loaded);
+            }
+            Ok(())
+        });
+        task.await.map_err(|error| StoreError::Rejected(error.to_string().into()))?
     }
 
     /// Schedules a reload of the providers' keys. A denial does not replace the initial keys, because
