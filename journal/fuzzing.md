@@ -87,4 +87,18 @@ The runs after those fixes had no failure. Each used one core of a machine with 
 | `socket_frame` | 180 | 1.2 million | 2,787 |
 | `peer_message` | 180 | 5.5 million | 1,441 |
 
-Not fuzzed, since their parsers are private to their crates: the keys of pins, segments and peers' records, and the record of a `copy`.
+## Listed keys and the record of a copy
+
+Their parsers are private, and each accepts only a key that it would format again. So what can fail is the use of a parsed number, and these targets run whole commands on a bucket in memory.
+`listed_key` adds one object with an arbitrary key, and then lists the commits, opens a writer, collects, exports, restores after a lost manifest, and deletes. A command may refuse, but may neither change the files nor store an invalid manifest.
+`copy_record` repeats a copy into a target whose record has an arbitrary payload and a valid checksum. `peer_message` now parses the key of a member's record too.
+
+The test that puts boundary values into each key found [one fault](bugs/key-with-a-huge-counter-breaks-a-restore.md). The runs after its fix had no failure. Each took 240 s on one core of a machine with a load average above 100, with overflow checks and without AddressSanitizer.
+
+| Target | Inputs | Edges covered |
+|---|---|---|
+| `listed_key` | 15,500 | 19,532 |
+| `copy_record` | 26,800 | 16,747 |
+| `peer_message` | 73 million | 1,129 |
+
+The first two run only about 100 inputs a second, so longer runs may find more.

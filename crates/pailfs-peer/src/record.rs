@@ -62,12 +62,12 @@ impl MemberRecord {
     }
 
     /// Returns the part of a key that holds the record.
-    pub(crate) fn format_name(&self) -> String {
+    pub fn format_name(&self) -> String {
         hex::encode(format!("{} {} {}", self.address, self.is_owner, self.lifetime_seconds))
     }
 
     /// Returns the record of a result of [`Self::format_name`].
-    pub(crate) fn parse_name(name: &str) -> Option<Self> {
+    pub fn parse_name(name: &str) -> Option<Self> {
         let text = String::from_utf8(hex::decode(name).ok()?).ok()?;
         let mut fields = text.split(' ');
         Some(Self {
