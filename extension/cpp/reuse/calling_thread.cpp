@@ -82,12 +82,12 @@ public:
 			return;
 		}
 		prediction = (*wakeups)->predict_work({const_data_ptr_cast(text.data()), text.size()});
+		delay_nanoseconds = prediction.wakeup_delay_nanoseconds;
 		calling_thread = std::this_thread::get_id();
 		due_cpu_nanoseconds = 0;
 		// A client that only polls its results would wait for the whole delay.
 		auto does_client_run_tasks = has_client_run_task.exchange(false);
-		is_deferring =
-		    does_client_run_tasks && prediction.wakeup_delay_nanoseconds > 0 && context.db->NumberOfThreads() > 1;
+		is_deferring = does_client_run_tasks && delay_nanoseconds > 0 && context.db->NumberOfThreads() > 1;
 		has_prediction = true;
 	}
 
@@ -97,7 +97,7 @@ public:
 
 	// Wakes workers for `count` tasks that are already queued, now or later.
 	void RequestWakeups(TaskScheduler &scheduler, idx_t count) {
-		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count, prediction.wakeup_delay_nanoseconds)) {
+		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count, delay_nanoseconds)) {
 			scheduler.Signal(count);
 		}
 	}
@@ -106,7 +106,7 @@ public:
 	uint64_t ReadRemainingDelay() const {
 		uint64_t due_nanoseconds = due_cpu_nanoseconds;
 		if (due_nanoseconds == 0) {
-			return prediction.wakeup_delay_nanoseconds;
+			return delay_nanoseconds;
 		}
 		timespec time {};
 		// This fails if the calling thread has exited.
@@ -122,11 +122,11 @@ public:
 		}
 		auto cpu_nanoseconds = read_thread_cpu_nanoseconds();
 		work_nanoseconds -= cpu_nanoseconds;
-		if (std::this_thread::get_id() == calling_thread) {
+		if (std::this_thread::get_id() == calling_thread.load()) {
 			has_client_run_task = true;
 			if (clockid_t clock = 0; due_cpu_nanoseconds == 0 && pthread_getcpuclockid(pthread_self(), &clock) == 0) {
 				calling_thread_clock = clock;
-				due_cpu_nanoseconds = cpu_nanoseconds + prediction.wakeup_delay_nanoseconds;
+				due_cpu_nanoseconds = cpu_nanoseconds + delay_nanoseconds;
 			}
 		} else {
 			// This thread is either reading a block for the statement, or has used up the wake-up of another's task.
@@ -138,7 +138,7 @@ public:
 			return;
 		}
 		work_nanoseconds += read_thread_cpu_nanoseconds();
-		if (work_nanoseconds >= prediction.wakeup_delay_nanoseconds) {
+		if (work_nanoseconds >= delay_nanoseconds) {
 			DeliverWakeups();
 		}
 	}
@@ -158,16 +158,17 @@ public:
 private:
 	void DeliverWakeups() {
 		if (is_deferring.exchange(false)) {
-			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, prediction.wakeup_delay_nanoseconds);
+			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, delay_nanoseconds);
 			(*wakeups)->deliver_wakeups(CastPointerToValue(this));
 		}
 	}
 
 	const SharedWakeups wakeups;
 	atomic<bool> has_prediction {false};
-	// These two are valid while `has_prediction`.
+	// These three are valid while `has_prediction`. A task of the previous statement can still read the atomic ones.
 	WorkPrediction prediction {};
-	std::thread::id calling_thread;
+	atomic<uint64_t> delay_nanoseconds {0};
+	atomic<std::thread::id> calling_thread {};
 	atomic<bool> is_deferring {false};
 	atomic<bool> has_client_run_task {true};
 	// The sum of the threads' CPU times at the ends of the tasks, less that at their starts.
