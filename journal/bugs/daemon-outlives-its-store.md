@@ -9,4 +9,4 @@ That also holds after 20 s of an outage, and after throttling. Those 25 s are th
 [closed the writers one after another](writers-close-one-after-another.md), and each waited for the store. With ten writers, the worker and the daemon were both running after 100 s.
 The cores were the retries of the volumes that were still open.
 
-**Fix and test.** Those of the serial close.
+**Fix and test.** Those of the serial close. With a `--sync-timeout` of 20 s, both processes now exit after 25 s. Before, both were running after 100 s.

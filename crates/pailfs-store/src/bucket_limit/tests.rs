@@ -131,6 +131,9 @@ async fn commits_do_not_yield_to_requests_that_never_wait() {
     let run_commit = async |(index, volume): (u32, &Executor)| {
         sleep((5 + index) * SECOND).await;
         let (started_at, commit) = (Instant::now(), (Priority::Control, true));
+        let (share, priority) = (volume.get_limit_share(true), Priority::Control.into());
+        let is_paced = share.admit_attempt(Priority::Control, &priority).await;
+        assert!(!is_paced && started_at.elapsed().is_zero(), "index={index}");
         drop(execute_call(volume, commit, || store.serve_request()).await);
         started_at.elapsed()
     };
