@@ -14,5 +14,9 @@ executes the statement registers it, so a signal handler can still close the rea
 `close` ignores the calls of its own thread, inside which a signal handler runs. With random delays of up to 1 ms, 5 of 60 closes had blocked, and none did afterwards.
 A relation's fetch is not registered, and blocked none of 60 closes before or after.
 
+**Third fix:** another independent tester (a model) found two gaps. A cursor's `fetchall` was not registered, and DuckDB's `close` waited for it while it converted rows. It is registered now.
+And Ctrl-C could arrive in the `suppress` before a call's removal, so a later `close` failed after 30 s. The removal is now the first call of its `finally` block, and Python runs no handler before that.
+`tests/extension/test_running_calls.py` has both. It raises `KeyboardInterrupt` at each call and return in turn.
+
 **Test:** `test_close_interrupts_a_wait_before_closing_its_connection` in `tests/extension/test_change_waits.py`. A test of the race itself, with 80 delays,
 failed in only 2 of 8 runs without the fix. A loop with random delays blocked in both of its runs before the fix, and in none of 222 closes after it.

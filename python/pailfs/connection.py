@@ -91,8 +91,9 @@ def _forward_attribute(name: str) -> object:
         return self._call_from(sys._getframe(1), name, *args, **kwargs)
 
     def fetch_result(self: Connection, /, *args: Any, **kwargs: Any) -> Any:
+        call = partial(attribute, self.duckdb_connection, *args, **kwargs)
         try:
-            return attribute(self.duckdb_connection, *args, **kwargs)
+            return self._instance.run_call(self._connection, call)
         except duckdb.Error as error:
             self._instance.raise_error(error)
 

@@ -43,7 +43,7 @@ class Instance:
         self._connection_ids = itertools.count()
         self._finalizers: dict[int, weakref.finalize[[], Any]] = {}
         # The connection and the thread of each running `run_call`.
-        self._running_calls: list[tuple[duckdb.DuckDBPyConnection, int]] = []
+        self._running_calls: dict[object, tuple[duckdb.DuckDBPyConnection, int]] = {}
         with ExitStack() as cleanup:
             self.root = cleanup.enter_context(create_root(options))
             register_for_fork(self)
@@ -84,14 +84,14 @@ class Instance:
         A `connection.close()` that starts with the call would wait for that lock. The call is
         recorded before the check, so `close` either finds it or makes it fail.
         """
-        call = (connection, threading.get_ident())
+        call_id = object()
         try:
-            self._running_calls.append(call)
+            self._running_calls[call_id] = (connection, threading.get_ident())
             self._check_open()
             return function(*args)
         finally:
-            with suppress(ValueError):  # Ctrl-C has preceded the `append`.
-                self._running_calls.remove(call)
+            # No call may precede this one: a signal handler could raise in it, or after it.
+            self._running_calls.pop(call_id, None)
 
     def _check_open(self) -> None:
         if self._is_closed:
@@ -181,7 +181,7 @@ class Instance:
 
 def _close_connections(
     connections: list[duckdb.DuckDBPyConnection],
-    running_calls: list[tuple[duckdb.DuckDBPyConnection, int]],
+    running_calls: dict[object, tuple[duckdb.DuckDBPyConnection, int]],
 ) -> None:
     """DuckDB refuses to close a connection during a call, so this interrupts it until that ends."""
     deadline = time.monotonic() + _CLOSE_TIMEOUT_SECONDS
@@ -190,7 +190,7 @@ def _close_connections(
             # A signal handler runs inside a call of its own thread, which cannot end meanwhile.
             if any(
                 connection is connections[-1] and thread_id != threading.get_ident()
-                for connection, thread_id in running_calls.copy()
+                for connection, thread_id in running_calls.copy().values()
             ):
                 raise duckdb.ResourceInUseException("a call of another thread is still running")
             connections[-1].close()
