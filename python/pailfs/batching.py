@@ -16,9 +16,9 @@ from .sql import quote_identifier, quote_string
 
 _QUOTED_NAME = r'"(?:[^"]|"")+"'
 # DuckDB accepts `$` and every non-ASCII character in a name.
-_NAME = rf"(?:(?:[\w$]|[^\x00-\x7f])+|{_QUOTED_NAME})"
+_NAME = rf"(?:[\w$\x80-\U0010ffff]+|{_QUOTED_NAME})"
 _STATEMENT_PATTERN = re.compile(
-    rf"\s*(?:insert\s+(?:or\s+\w+\s+)?into|update|delete\s+from)\s+"
+    rf"\s*(?:insert\s+(?:or\s+\w+\s+)?into|(?P<update>update)|(?P<delete>delete)\s+from)\s+"
     rf"(?:(?P<qualifier>{_NAME})\s*\.\s*)*(?P<table>{_NAME})(?P<rest>.*)",
     re.IGNORECASE | re.DOTALL,
 )
@@ -44,7 +44,11 @@ _EXPRESSION_PATTERN = re.compile(
     re.IGNORECASE,
 )
 # A row that the transaction has inserted or moved has a provisional `rowid`.
-_ROW_ID_PATTERN = re.compile(r"\browid\b(?!\"?\s*=\s*(?:\?|\$\w+)[\s;]*$)", re.IGNORECASE)
+_ROW_ID_PATTERN = re.compile(r"\browid\b", re.IGNORECASE)
+# Selects at most one row.
+_ROW_ID_FILTER_PATTERN = re.compile(
+    rf"\bwhere\s+(?:{_NAME}\.)*\"?rowid\"?\s*=\s*(?:\?|\$\w+)[\s;]*$", re.IGNORECASE
+)
 _CALL_PATTERN = re.compile(rf"({_NAME})\s*\(")
 _CLOCK_FUNCTION_PATTERN = re.compile(rf"\b(?:{_CLOCK_FUNCTION})\b", re.IGNORECASE)
 # The defaults, generated columns and checks of each table that the statement's name can select.
@@ -97,7 +101,7 @@ _SIZE_PATTERN = re.compile(r"\d+\.\d [KMGTP]iB")
 def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) -> bool:
     """Returns true only for a plain INSERT, UPDATE or DELETE outside a transaction."""
     match = _STATEMENT_PATTERN.fullmatch(query) if isinstance(query, str) else None
-    if match is None or _has_expression(match["rest"]) or _ROW_ID_PATTERN.search(match["rest"]):
+    if match is None or _has_expression(match["rest"]) or _can_use_provisional_row_id(match):
         return False
     # Replaces an unfinished result, beside which DuckDB refuses a relation, with a complete one.
     connection.executemany("SELECT ?", [[0]])
@@ -117,6 +121,15 @@ def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) 
     return None not in expressions and _are_deterministic(connection, expressions)
 
 
+def is_row_id_update(query: object) -> bool:
+    """Returns whether `query` is an UPDATE that selects one row by its `rowid`.
+
+    In a shared transaction, it misses a row whose `rowid` an earlier statement would have assigned.
+    """
+    match = _STATEMENT_PATTERN.fullmatch(query) if isinstance(query, str) else None
+    return bool(match and match["update"] and _ROW_ID_FILTER_PATTERN.search(match["rest"]))
+
+
 def try_copy_settings(source: duckdb.DuckDBPyConnection, target: duckdb.DuckDBPyConnection) -> bool:
     """Gives `target` the session settings of `source`, and returns whether all are now equal."""
     expected = _fetch_settings(source)
@@ -132,6 +145,14 @@ def try_copy_settings(source: duckdb.DuckDBPyConnection, target: duckdb.DuckDBPy
     return not differences or all(
         _SIZE_PATTERN.fullmatch(value or "") for _, value in expected ^ _fetch_settings(target)
     )
+
+
+def _can_use_provisional_row_id(statement: re.Match[str]) -> bool:
+    """A DELETE moves no row. For the filter of an UPDATE, see `is_row_id_update`."""
+    rest = statement["rest"]
+    if statement["update"]:
+        rest = _ROW_ID_FILTER_PATTERN.sub("", rest)
+    return not statement["delete"] and _ROW_ID_PATTERN.search(rest) is not None
 
 
 def _fetch_settings(connection: duckdb.DuckDBPyConnection) -> set[tuple[str, str | None]]:

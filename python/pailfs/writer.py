@@ -11,7 +11,7 @@ from typing import Any, Literal, Self
 
 import duckdb
 
-from .batching import can_share_transaction, try_copy_settings
+from .batching import can_share_transaction, is_row_id_update, try_copy_settings
 from .connection import Connection
 from .errors import MountError, is_storage_error
 from .instance import Instance
@@ -68,13 +68,12 @@ class WriterCursor(Connection):
 
     def executemany(self, query: duckdb.Statement | str, parameters: object = None) -> Self:
         """Like DuckDB's, but with one commit instead of one for each row, if no result differs."""
-        is_batch = False
+        batch = []
         if isinstance(parameters, Iterable) and not isinstance(parameters, Mapping | str):
-            parameters = list(parameters)
-            is_batch = len(parameters) > 1
+            parameters = batch = list(parameters)
         self._instance.check_process()
         with self._statement_lock:
-            if not (is_batch and self._try_one_transaction(query, parameters)):
+            if not (len(batch) > 1 and self._try_one_transaction(query, batch)):
                 self._call_from(sys._getframe(1), "executemany", query, parameters)
         return self
 
@@ -85,7 +84,7 @@ class WriterCursor(Connection):
             with suppress(duckdb.ConnectionException):  # The batch has just ended.
                 batch_connection.interrupt()
 
-    def _try_one_transaction(self, query: duckdb.Statement | str, parameters: object) -> bool:
+    def _try_one_transaction(self, query: duckdb.Statement | str, parameters: list[Any]) -> bool:
         """Saves nothing and returns false if a statement fails, since earlier ones must commit.
 
         The transaction has a private connection, whose close rolls it back. Relations, signal
@@ -106,6 +105,8 @@ class WriterCursor(Connection):
                 if not try_copy_settings(connection, batch_connection):
                     return False
                 row_count = batch_connection.begin().executemany(query, parameters).rowcount
+                if is_row_id_update(query) and row_count != len(parameters):
+                    return False
                 # Sets this cursor's result. After the commit, a failure would misreport the batch.
                 connection.executemany('SELECT ?::BIGINT AS "Count"', batch_connection.fetchall())
                 is_committing = True

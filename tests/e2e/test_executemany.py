@@ -294,12 +294,27 @@ def test_stored_row_id_is_that_of_a_committed_row(open_writer, query):
     assert run_case(open_writer(), *case) == run_case(duckdb.connect(), *case)
 
 
-def test_filter_on_a_row_id_does_not_split_a_batch(open_writer):
+@pytest.mark.parametrize("condition", ["rowid = ?", 't."ROWID" = $1;', "id = 2 OR rowid = ?"])
+def test_filter_on_a_row_id_finds_a_row_that_the_batch_has_moved(open_writer, condition):
+    setup = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)"
+    case = setup, f"UPDATE t SET id = id + 10 WHERE {condition}", [[0], [2]], "FROM t ORDER BY id"
+    assert run_case(open_writer(), *case) == run_case(duckdb.connect(), *case)
+
+
+@pytest.mark.parametrize("statement", ["DELETE FROM t", "UPDATE t SET range = NULL"])
+def test_filter_on_a_row_id_does_not_split_a_batch(open_writer, statement):
     writer = open_writer().execute("CREATE TABLE t AS FROM range(40)")
     version = writer.version
-    writer.executemany("DELETE FROM t WHERE rowid = ?", [[index] for index in range(1, 40)])
-    assert writer.execute("FROM t").fetchall() == [(0,)]
+    writer.executemany(f"{statement} WHERE rowid = ?", [[index] for index in range(1, 40)])
+    assert writer.execute("FROM t WHERE range IS NOT NULL").fetchall() == [(0,)]
     assert 1 <= writer.version - version < 10
+
+
+def test_long_non_ascii_name_causes_no_exponential_backtracking(open_writer):
+    name = "\N{CYRILLIC SMALL LETTER YA}" * 60
+    setup = f"CREATE TABLE {name} AS SELECT range AS {name} FROM range(3)"
+    case = setup, f"UPDATE {name} SET {name} = 9 WHERE {name} = ?", [[0], [1]], f"FROM {name}"
+    assert run_case(open_writer(), *case) == run_case(duckdb.connect(), *case)
 
 
 def test_macro_named_lower_does_not_hide_a_check(open_writer):
