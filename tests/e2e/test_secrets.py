@@ -31,12 +31,13 @@ def secret_directory(tmp_path):
 
 @pytest.fixture
 def store_secret(store, secret_directory):
-    def store_with_scope(scope, further_parameters=""):
+    def store_with_scope(scope, further_parameters="", endpoint=None):
+        endpoint = endpoint or store.get_endpoint()
         with duckdb.connect(config={"secret_directory": str(secret_directory)}) as connection:
             connection.execute(f"""
                 CREATE PERSISTENT SECRET production (
                     TYPE http, SCOPE '{scope}', VERIFY_SSL false, {further_parameters}
-                    HTTP_PROXY '{store.get_endpoint().removeprefix("http://")}',
+                    HTTP_PROXY '{endpoint.removeprefix("http://")}',
                     HTTP_PROXY_USERNAME '{ACCESS_KEY}', HTTP_PROXY_PASSWORD '{SECRET_KEY}')
             """)
         path = secret_directory / "production.duckdb_secret"
@@ -174,3 +175,27 @@ def test_error_names_an_expired_secret_that_no_provider_renews(
         monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
         with pytest.raises(duckdb.Error, match=r"DuckDB secret have expired.*missing credentials"):
             connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db")
+
+
+@pytest.mark.emulator_only
+@pytest.mark.parametrize("setting", ["variable", "profile"])
+def test_keys_for_another_endpoint_do_not_replace_those_of_a_secret(
+    store, url, connection, tokens, store_secret, secret_directory, monkeypatch, tmp_path, setting
+):
+    session_tokens = set()
+
+    def record_token(request):
+        session_tokens.add(request.headers["x-amz-security-token"])
+        return tokens.handle_store_request(request)
+
+    with MockServer(record_token) as proxy:
+        if setting == "profile":
+            monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+            with (tmp_path / "config").open("a") as config_file:
+                config_file.write(f"endpoint_url = {store.get_endpoint()}\n")
+        monkeypatch.setitem(S3_NAMES, "http_proxy", "endpoint")
+        (secret_directory / "production.duckdb_secret").unlink()
+        store_secret(url, "BEARER_TOKEN 'initial',", proxy.endpoint)
+        with pytest.raises(duckdb.Error, match=r"(?i)expired"):
+            connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db")
+    assert session_tokens == {"initial"}

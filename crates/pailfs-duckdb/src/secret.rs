@@ -95,6 +95,7 @@ impl Secret {
             };
             check_parameter(name, value, &APPLIED_PARAMETERS)?;
         }
+        let has_other_endpoint = self.has_other_endpoint(environment);
         let mut set_variable = |name: &str, value: Option<&str>| match value {
             Some(value) => environment.insert(name.into(), value.into()),
             None => environment.remove(OsStr::new(name)),
@@ -110,6 +111,7 @@ impl Secret {
         } else if let (Some(key_id), Some(secret_key), Some(token)) =
             (key_id, secret_key, chain_token)
             && !is_renewed
+            && !has_other_endpoint
         {
             // Such a secret does not record its PROFILE or CHAIN, so its keys apply while they are valid.
             set_variable("PAILFS_INITIAL_KEYS", Some(&format!("{key_id} {secret_key} {token}")));
@@ -126,6 +128,23 @@ impl Secret {
             set_variable("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", None);
         }
         Ok(())
+    }
+
+    /// Whether the secret selects another endpoint than `environment`, whose credentials must not be
+    /// sent there. The daemon checks the profile's endpoint.
+    fn has_other_endpoint(&self, environment: &Environment) -> bool {
+        let Some(endpoint) = self.format_endpoint() else { return false };
+        let endpoint = endpoint.trim_end_matches('/');
+        let get_variable = |name| Some(environment.get(OsStr::new(name))?.to_string_lossy());
+        let is_ignored = get_variable("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS")
+            .is_some_and(|text| text.trim().eq_ignore_ascii_case("true"));
+        let configured = get_variable("AWS_ENDPOINT_URL_S3").or(get_variable("AWS_ENDPOINT_URL"));
+        if let Some(configured) = configured.filter(|_| !is_ignored) {
+            return configured.trim().trim_end_matches('/') != endpoint;
+        }
+        let region = self.get_value("region").unwrap_or("us-east-1");
+        endpoint != format!("https://{GLOBAL_ENDPOINT}")
+            && endpoint != format!("https://s3.{region}.amazonaws.com")
     }
 
     fn set_gcs_variables(&self, environment: &mut Environment) -> std::result::Result<(), String> {
@@ -219,6 +238,30 @@ mod tests {
             apply_secret("credential_chain", "key_id=k secret=s session_token=t"),
             r#"{"AWS_SESSION_TOKEN": "old", "PAILFS_INITIAL_KEYS": "k s t"}"#
         );
+    }
+
+    #[test]
+    fn providers_replace_a_chains_keys_only_for_the_endpoint_of_the_environment() {
+        for (variables, endpoint, is_replaced) in [
+            (&[][..], "s3.amazonaws.com", true),
+            (&[], "s3.amazonaws.com region=eu-west-1", true),
+            (&[], "s3.amazonaws.com use_ssl=false", false),
+            (&[], "other", false),
+            (&[("AWS_ENDPOINT_URL", "https://own/")], "own", true),
+            (&[("AWS_ENDPOINT_URL", "https://own")], "s3.amazonaws.com", false),
+            (
+                &[("AWS_ENDPOINT_URL", "https://a"), ("AWS_ENDPOINT_URL_S3", "https://b")],
+                "a",
+                false,
+            ),
+        ] {
+            let parameters = format!("key_id=k secret=s session_token=t endpoint={endpoint}");
+            let mut environment =
+                variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+            create_secret("credential_chain", &parameters).set_variables(&mut environment).unwrap();
+            let has_initial_keys = environment.contains_key(OsStr::new("PAILFS_INITIAL_KEYS"));
+            assert_eq!(has_initial_keys, is_replaced, "{endpoint} with {variables:?}");
+        }
     }
 
     #[test]

@@ -70,6 +70,10 @@ impl SigningKeys {
     /// Replaces the initial keys, unless another call has. The load outlasts the timeout of the
     /// request that starts it.
     pub async fn start_providers(&self) -> Result<()> {
+        if self.providers.settings.has_profile_of_other_endpoint() {
+            let cause = "the AWS profile is for another endpoint, so its keys cannot replace them";
+            return Err(StoreError::InvalidConfiguration(cause.into()));
+        }
         let guard = self.load_lock.clone().lock_owned().await;
         let (cache, providers) = (self.cache.clone(), self.providers.clone());
         let task = tokio::spawn(async move {

@@ -61,6 +61,13 @@ impl Settings {
         Self { region: region.unwrap_or(self.region), ..self }
     }
 
+    /// Whether the selected profile names another endpoint than the one in use.
+    pub fn has_profile_of_other_endpoint(&self) -> bool {
+        let source = Source { variables: Env::from_slice(&[]), profiles: &self.profiles };
+        let endpoint = source.get_text("AWS_ENDPOINT_URL", "endpoint_url");
+        endpoint.is_some_and(|text| text.parse().ok() != self.addressing.endpoint)
+    }
+
     /// Returns the URL of the store in the configured region.
     pub fn format_endpoint(&self) -> String {
         self.addressing.format_endpoint(&self.region)
