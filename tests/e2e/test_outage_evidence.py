@@ -1,6 +1,7 @@
 """Only 12 s of failed requests suspend the freshness bound, however old a reader's version is."""
 
 import json
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -111,26 +112,55 @@ def test_follower_that_can_store_no_record_is_no_outage_until_it_is_killed(
     assert count_rows(reader) == 2
 
 
-def test_replica_that_is_behind_in_a_full_store_answers_only_once_its_follower_is_stopped(
-    regions, writer, cleanup, monkeypatch
-):
-    west, is_full = regions.stores["west"], False
+def route_follower_through_proxy(west, cleanup, monkeypatch):
+    """Returns an event. While it is set, the store `west` is full for followers."""
+    is_full = threading.Event()
 
     def handle_request(request):
-        if is_full and request.method == "PUT":
+        if is_full.is_set() and request.method == "PUT":
             return build_s3_error(507, "XMinioStorageFull")
         return forward_request(request, west.get_endpoint())
 
     proxy = cleanup.enter_context(MockServer(handle_request))
     environment = west.get_environment("follower") | {"AWS_ENDPOINT_URL": proxy.endpoint}
     monkeypatch.setattr(west, "get_environment", lambda _: environment)
+    return is_full
+
+
+def test_replica_in_a_full_store_keeps_its_marker_until_a_checkpoint_has_a_new_commit(
+    regions, writer, cleanup, monkeypatch
+):
+    west = regions.stores["west"]
+    is_full = route_follower_through_proxy(west, cleanup, monkeypatch)
+    version, follower = insert_row(writer), regions.start_follower()
+    follower.wait_for_version(version)
+    reader = regions.open_reader(idle_timeout=600)
+    assert count_rows(reader) == 2
+    is_full.set()
+    writer.execute("CHECKPOINT")
+    assert writer.version > version
+    time.sleep(FRESHNESS_BOUND_SECONDS)
+    assert west.list_objects("volume/unthrottled")
+    assert count_rows(reader) == 2
+    # The follower sees no version in which the commit is in the WAL.
+    with regions.stores["east"].add_rule("pause", client="follower"):
+        insert_row(writer)
+        writer.execute("CHECKPOINT")
+    wait_until(lambda: not west.list_objects("volume/unthrottled"))
+
+
+def test_replica_that_is_behind_in_a_full_store_answers_only_once_its_follower_is_stopped(
+    regions, writer, cleanup, monkeypatch
+):
+    west = regions.stores["west"]
+    is_full = route_follower_through_proxy(west, cleanup, monkeypatch)
     writer.execute("CHECKPOINT")
     writer.close()
     follower = regions.start_follower()
     follower.wait_for_version(regions.get_status("east")["version"])
     reader = regions.open_reader(idle_timeout=600)
     assert count_rows(reader) == 1
-    is_full = True
+    is_full.set()
     # The follower reports this after 5 s without a record.
     follower.wait_for_state("unreachable")
     assert west.list_objects("volume/unthrottled")

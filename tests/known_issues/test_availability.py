@@ -7,6 +7,7 @@ import pytest
 
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, get_daemon_pid, wait_until
 from e2e.test_dormancy import OPTIONS, wait_until_dormant
+from e2e.test_outage_evidence import route_follower_through_proxy
 from extension.attachments import kill_process
 from extension.test_long_outages import is_reader_idle, wait_for_daemon
 from known_issues.symptoms import (
@@ -79,6 +80,45 @@ def test_replica_answers_after_its_throttled_follower_is_killed(regions, url, wr
         query = pool.submit(count_rows, reader, min_version=writer.version)
         check_completion(query, timeout=FRESHNESS_BOUND_SECONDS + 5)
     assert "follower has stopped" in str(query.exception())
+
+
+@pytest.fixture
+def full_replica(regions, url, writer, cleanup, monkeypatch):
+    """Returns the follower and a reader of a replica whose full store makes it lack a commit."""
+    regions.urls["east"], west = url, regions.stores["west"]
+    is_full = route_follower_through_proxy(west, cleanup, monkeypatch)
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    reader = regions.open_reader(idle_timeout=600)
+    assert count_rows(reader) == 1
+    is_full.set()
+    writer.execute("INSERT INTO items VALUES (1)")
+    wait_until(lambda: not west.list_objects("volume/unthrottled"))
+    return follower, reader
+
+
+@pytest.mark.emulator_only
+def test_replica_in_a_full_store_answers_after_its_source_is_lost(
+    store, writer, full_replica, pool
+):
+    _, reader = full_replica
+    store.add_rule("reset", client="follower")
+    with reader:
+        query = pool.submit(count_rows, reader, min_version=writer.version)
+        check_completion(query, timeout=2 * FRESHNESS_BOUND_SECONDS)
+    assert f"min_version={writer.version}" in str(query.exception())
+
+
+@pytest.mark.emulator_only
+def test_replica_in_a_full_store_waits_after_its_follower_is_restarted(regions, full_replica, pool):
+    follower, reader = full_replica
+    follower.stop()
+    regions.start_follower()
+    time.sleep(FRESHNESS_BOUND_SECONDS)
+    with reader:
+        query = pool.submit(count_rows, reader)
+        if wait([query], 60).done:
+            check_result(query.result(), expected=2, symptom=1)
 
 
 def test_dormant_reader_answers_in_an_outage_if_its_wal_exceeds_the_caches(

@@ -67,7 +67,7 @@ impl FilesDigest {
 }
 
 /// Whether `snapshot` has only a database, whose checkpoint includes no commit after `version`.
-async fn has_only_checkpoint_of(
+pub(super) async fn has_only_checkpoint_of(
     snapshot: &Snapshot,
     files: &Namespace,
     version: u64,

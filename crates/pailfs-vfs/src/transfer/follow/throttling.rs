@@ -5,21 +5,26 @@
 //! See journal/outage-definition.md.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::try_join;
 use pailfs_engine::format::{Envelope, FollowerRecord};
-use pailfs_engine::{Error, FOLLOWER_RECORD_KEY, Result, UNTHROTTLED_KEY, Volume};
+use pailfs_engine::{Error, FOLLOWER_RECORD_KEY, Result, Snapshot, UNTHROTTLED_KEY, Volume};
 use pailfs_store::{MIN_OUTAGE_DURATION, Store};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::status::FollowerProgress;
+use crate::Namespace;
+use crate::transfer::branch::has_only_checkpoint_of;
 
 /// The marker is deleted once a write has been deferred for this long, and the lag is as long.
 const MIN_THROTTLING_DURATION: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A checkpoint whose header is not read within this time counts as a commit.
+const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A late DELETE, or that of another follower, is undone after this many records.
 const RECORDS_PER_MARKER: u64 = 60;
 
@@ -38,7 +43,7 @@ impl UnthrottledMarker {
     /// replica is current, and in an outage of `source`, it keeps the marker, so that the readers continue.
     pub async fn delete_while_throttled(
         &self,
-        source: &Volume,
+        source: &Arc<Volume>,
         replica: &Volume,
         progress: &Mutex<FollowerProgress>,
     ) -> Infallible {
@@ -51,7 +56,7 @@ impl UnthrottledMarker {
                 // The lag also grows while a restarted session waits for space, although it has nothing to copy.
                 let is_store_full = (self.has_session_lacked_space.load(Relaxed)
                     || target.is_full(MIN_THROTTLING_DURATION))
-                    && lacks_sync(source, replica).await.unwrap_or(false);
+                    && lacks_commit(source, replica).await.unwrap_or(false);
                 if !is_store_full && !target.is_deferring_writes(MIN_THROTTLING_DURATION) {
                     break;
                 }
@@ -89,11 +94,17 @@ impl UnthrottledMarker {
     }
 }
 
-/// Whether `source` has a later sync than the one that `replica` has copied.
-async fn lacks_sync(source: &Volume, replica: &Volume) -> Result<bool> {
-    let ((source, _), (replica, _)) =
+/// Whether `source` can have a commit after the sync that `replica` has copied.
+async fn lacks_commit(source: &Arc<Volume>, replica: &Volume) -> Result<bool> {
+    let ((manifest, _), (replica, _)) =
         try_join(source.read_manifest(), replica.read_manifest()).await?;
-    Ok(replica.get_source_commit().is_some_and(|commit| {
-        commit.source_id == source.volume_id.0 && commit.version < source.sync_version.0
-    }))
+    let Some(commit) = replica.get_source_commit().filter(|commit| {
+        commit.source_id == manifest.volume_id.0 && commit.version < manifest.sync_version.0
+    }) else {
+        return Ok(false);
+    };
+    let Ok(files) = Namespace::decode(&manifest) else { return Ok(true) };
+    let snapshot = Snapshot::new_unprotected(source, manifest);
+    let check = Box::pin(has_only_checkpoint_of(&snapshot, &files, commit.version));
+    Ok(!matches!(timeout(HEADER_READ_TIMEOUT, check).await, Ok(Ok(true))))
 }
