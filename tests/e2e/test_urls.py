@@ -91,3 +91,13 @@ def test_reader_takes_no_option_from_the_name_of_its_volume(url, open_reader, tm
     epoch = get_status(literal_url)["epoch"]
     assert open_reader(literal_url).execute("FROM names").fetchall() == [(literal_url,)]
     assert get_status(literal_url)["epoch"] == epoch
+
+
+def test_listing_of_a_directory_has_the_url_of_each_volume(tmp_path):
+    path, root_url = tmp_path / "source.duckdb", (tmp_path / "volumes").as_uri()
+    duckdb.connect(path).close()
+    urls = [f"{root_url}/{name}" for name in ["100%", "a b", "a%2520b"]]
+    for url in urls:
+        run_successfully("import", path, url)
+    assert "control character %0A" in run_expecting_error("import", path, f"{root_url}/a%0Ab")
+    assert json.loads(run_successfully("list", root_url, "--json")) == urls

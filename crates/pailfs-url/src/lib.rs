@@ -119,6 +119,16 @@ impl VolumeUrl {
         Path::new("/").join(OsString::from_vec(percent_decode_str(&self.prefix).collect()))
     }
 
+    /// Returns the URL of `prefix`, which a listing of this URL has returned.
+    pub fn join_prefix(&self, prefix: &str) -> Self {
+        let has_escape = percent_decode_str(prefix).ne(prefix.bytes());
+        let prefix = match self.scheme == Scheme::File && has_escape {
+            true => &prefix.replace('%', "%25"),
+            false => prefix,
+        };
+        Self { prefix: format!("{}{prefix}", self.prefix), ..self.clone() }
+    }
+
     fn get_parent(&self) -> Option<Self> {
         let length = self.prefix.strip_suffix('/')?.rfind('/').map_or(0, |index| index + 1);
         Some(Self { prefix: self.prefix[..length].to_owned(), ..self.clone() })
@@ -148,6 +158,11 @@ impl VolumeUrl {
                 .to_owned()
         } else if let Some(cause) = self.describe_pasted_character() {
             cause
+        } else if self.scheme == Scheme::File
+            && let Some(byte) = percent_decode_str(&self.prefix).find(u8::is_ascii_control)
+        {
+            // No key can contain it, so a listing of the parent directory would omit the volume.
+            format!("its directory contains the control character %{byte:02X}; remove it")
         } else if let Some(extension) = extension
             && FILE_EXTENSIONS.iter().any(|known| known.eq_ignore_ascii_case(extension))
         {

@@ -3,7 +3,6 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use pailfs_engine::list_volumes;
-use pailfs_store::VolumeUrl;
 
 use crate::connection::{connect_for_listing, parse_url};
 use crate::output::{format_json, print_text};
@@ -20,9 +19,7 @@ pub struct Arguments {
 pub async fn run_list(Arguments { url, json }: Arguments) -> Result<()> {
     let root_url = parse_url(&url)?;
     let prefixes = list_volumes(connect_for_listing(&url).await?.get_store()).await;
-    let format_url = |prefix: String| {
-        VolumeUrl { prefix: format!("{}{prefix}", root_url.prefix), ..root_url.clone() }.to_string()
-    };
+    let format_url = |prefix: String| root_url.join_prefix(&prefix).to_string();
     let prefixes = prefixes.with_context(|| format!("cannot list {url}"))?;
     let urls: Vec<_> = prefixes.into_iter().map(format_url).collect();
     if json {
