@@ -172,7 +172,15 @@ The other panels were equal or faster. One more pair, with only the old build un
 Both builds do that in the same executions, with nearly equal counters of `equality`. A task that builds returns few chunks, so it seldom ends. Since `86e6e645`, only the end of a task checked the delay of the wake-ups,
 and the timer woke the workers after three times that delay. [The timer now checks the CPU time itself](request-cpu-time.md#wake-ups).
 
-The late wake-up was measured directly. Its share of the p99 was not, for lack of an idle machine. It cannot explain the rise at `157215db`, which precedes it.
+**With that fix, the rise is gone.** Nine further pairs ran on an idle machine, with every answer checked:
+
+| | `c98c3b9c` | `1ba354e5` |
+|---|---|---|
+| p99, ms: median (range) | 19.4 (16.9 to 20.9) | 18.5 (17.2 to 19.6) |
+| p50 of that panel, ms | 8.3 (7.7 to 10.1) | 8.7 (7.0 to 9.1) |
+| CPU time of a request, ms | 5.9 (4.9 to 6.4) | 5.4 (4.7 to 5.9) |
+
+Each median is inside the other build's range, so no gain is shown either. The late wake-up cannot explain the rise that three pairs showed at `157215db`, which precedes it.
 
 ## One slow machine is the fleet's p99
 

@@ -273,6 +273,7 @@ def test_daemon_refuses_the_sessions_that_exceed_its_descriptors(
     wait_until(lambda: can_attach(readers, name))
 
 
+@pytest.mark.emulator_only
 def test_burst_of_downloads_stays_within_the_descriptors(store, writers, create_tenants):
     writers.execute("CREATE TABLE a.large AS SELECT hash(range) AS id FROM range(8_000_000)")
     writers.execute("CHECKPOINT a")

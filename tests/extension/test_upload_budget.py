@@ -29,8 +29,8 @@ def test_two_blocked_loads_leave_upload_memory_to_a_third_volume(store, attach):
             third_load, rule = block_load("third", row_count=2_000_000, min_unsynced_mib=2)
             rule.release_requests()
             third_load.result()
+            assert (first_load.done(), second_load.done()) == (False, False)
         finally:
             store.release_all_rules()
     first_load.result()
     second_load.result()
-    assert max(store.list_objects("third/logs/").values()) >= 2 << 20
