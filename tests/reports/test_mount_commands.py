@@ -1,6 +1,7 @@
 """`export` and `status` beside a writer mount."""
 
 import json
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,8 +10,19 @@ from e2e.commands import list_names, run_expecting_error, run_successfully, star
 from e2e.conftest import network_namespace  # noqa: F401
 from e2e.daemons import run_status_listing
 from e2e.support import count_rows, wait_until
+from e2e.test_local_faults import FAULT_LIBRARIES, preload_fault  # noqa: F401
 from reports.sql_client import DATABASE_NAME
 from reports.test_mount_recovery import python_wrapper  # noqa: F401
+from testkit.mount import run_pailfs
+
+FATAL_FUSE_FSYNC_SOURCE = """#include <linux/magic.h>
+    #include <signal.h>
+    #include <sys/vfs.h>
+    int fsync(int descriptor) {
+        struct statfs status;
+        int result = syscall(SYS_fsync, descriptor);
+        if (fstatfs(descriptor, &status) == 0 && status.f_type == FUSE_SUPER_MAGIC) raise(SIGKILL);
+        return result; }"""
 
 
 @pytest.mark.parametrize("name", ["", "copy.duckdb"], ids=["directory", "single_file"])
@@ -28,6 +40,44 @@ def test_database_with_a_wal_is_exported_into_a_mount(
     assert list_names(tmp_path / "work") == set()
     target.kill()
     assert count_rows(open_reader(target_url)) == 1
+
+
+@pytest.mark.parametrize("name", ["", "copy.duckdb"], ids=["directory", "single_file"])
+def test_file_of_a_killed_export_into_a_mount_is_no_database(
+    store,
+    url,
+    open_writer,
+    open_reader,
+    start_mount,
+    preload_fault,  # noqa: F811
+    tmp_path,
+    monkeypatch,
+    name,
+):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    with open_writer() as writer:
+        writer.execute("CREATE TABLE items AS SELECT 1 AS id")
+    target_url = store.get_url("target")
+    target = start_mount("target", writer=True, url=target_url)
+    monkeypatch.setitem(FAULT_LIBRARIES, "fatal_fuse_fsync", FATAL_FUSE_FSYNC_SOURCE)
+    preload_fault("fatal_fuse_fsync")
+    assert run_pailfs("export", url, target.latest / name).returncode == -signal.SIGKILL
+    monkeypatch.delenv("LD_PRELOAD")
+    [temporary_name] = list_names(target.latest)
+    assert temporary_name.startswith(".pailfs-export-")
+    run_successfully("export", url, target.latest / name)
+    target.kill()
+    assert count_rows(open_reader(target_url)) == 1
+    assert count_rows(open_writer(target_url)) == 1
+
+
+@pytest.mark.parametrize("path", ["x.tmp", "x.tmp/copy.duckdb", "x.tmp/nested/copy.duckdb"])
+def test_export_into_a_spill_directory_is_refused(store, url, open_writer, start_mount, path):
+    with open_writer() as writer:
+        writer.execute("CREATE TABLE items AS SELECT 1 AS id")
+    target = start_mount("target", writer=True, url=store.get_url("target"))
+    assert "never stores the files" in run_expecting_error("export", url, target.latest / path)
+    assert list_names(target.latest) == set()
 
 
 def test_export_into_a_mount_has_a_private_work_directory(

@@ -16,6 +16,9 @@ pub const RECOVERY_WAL_SUFFIX: &str = ".wal.recovery";
 pub const WAL_SUFFIXES: [&str; 3] = [WAL_SUFFIX, CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX];
 /// What DuckDB appends to the name of a database to name its spill directory.
 pub const SPILL_SUFFIX: &str = ".tmp";
+/// Starts the name of an unfinished file of `pailfs export`. A writer mount publishes such a file
+/// like any other, and it stays in the volume if the export is killed.
+pub const EXPORT_TEMPORARY_PREFIX: &str = ".pailfs-export-";
 /// The database that a writer creates in an empty volume.
 const DEFAULT_DATABASE: &str = "pailfs.duckdb";
 /// A volume's file names have up to 255 bytes, which must suffice for the longest WAL suffix.
@@ -47,7 +50,8 @@ fn has_database_header(files: &dyn FileSource, file: &FileInfo) -> Result<bool> 
 fn list_databases(files: &dyn FileSource) -> Result<Vec<&str>> {
     let mut names = Vec::new();
     for file in files.list_files() {
-        if !is_wal_name(&file.name) && has_database_header(files, file)? {
+        let is_unfinished = file.name.starts_with(EXPORT_TEMPORARY_PREFIX);
+        if !is_unfinished && !is_wal_name(&file.name) && has_database_header(files, file)? {
             names.push(file.name.as_str());
         }
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use pailfs_duckdb::file_names::strip_wal_suffix;
+use pailfs_duckdb::file_names::{EXPORT_TEMPORARY_PREFIX, SPILL_SUFFIX, strip_wal_suffix};
 use pailfs_vfs::Namespace;
 use pailfs_vfs::transfer::{check_name_unused, export_files, move_files};
 use tempfile::TempDir;
@@ -44,6 +44,7 @@ pub async fn run_export(arguments: Arguments) -> Result<()> {
     let is_single_file = is_database_path(&destination);
     ensure!(!(is_single_file && keep_wal), "--keep-wal needs a directory, not {destination:?}");
     let parent = is_single_file.then(|| prepare_single_file(&destination)).transpose()?;
+    reject_spill_directory(parent.as_ref().unwrap_or(&destination))?;
     // It is created only once signals are handled, so that they cannot leave it behind.
     let mut work_directory = None;
     let (selector, volume) = (version.get_selector(), transfer.connect_volume(&url).await?);
@@ -99,16 +100,34 @@ fn prepare_single_file(destination: &Path) -> Result<PathBuf> {
     Ok(parent.to_owned())
 }
 
+/// Returns `directory`, which need not exist, relative to the pailfs mount that contains it.
+fn find_path_in_mount(directory: &Path) -> Option<PathBuf> {
+    let directory = absolute(directory).ok()?;
+    let resolved_directory = directory.ancestors().find_map(|ancestor| {
+        Some(ancestor.canonicalize().ok()?.join(directory.strip_prefix(ancestor).ok()?))
+    })?;
+    let mountpoints = list_own_mountpoints().ok()?;
+    mountpoints.iter().find_map(|path| Some(resolved_directory.strip_prefix(path).ok()?.to_owned()))
+}
+
+fn reject_spill_directory(directory: &Path) -> Result<()> {
+    let path_in_mount = find_path_in_mount(directory).unwrap_or_default();
+    ensure!(
+        !path_in_mount.iter().any(|name| name.to_string_lossy().ends_with(SPILL_SUFFIX)),
+        "cannot export to {directory:?}: a mount never stores the files of a *{SPILL_SUFFIX} directory"
+    );
+    Ok(())
+}
+
 /// A pailfs mount has no subdirectories, so an export into one works in the temporary directory.
 fn create_work_directory(parent: &Path) -> Result<TempDir> {
-    let resolved_parent = parent.canonicalize().unwrap_or_default();
-    let mountpoints = list_own_mountpoints().unwrap_or_default();
-    let parent = match mountpoints.iter().any(|path| resolved_parent.starts_with(path)) {
+    // An absent `parent` in a mount cannot be created, which must fail before the download.
+    let parent = match parent.exists() && find_path_in_mount(parent).is_some() {
         true => &std::env::temp_dir(),
         false => parent,
     };
     let mut builder = tempfile::Builder::new();
-    builder.prefix(".pailfs-export-").permissions(Permissions::from_mode(0o700));
+    builder.prefix(EXPORT_TEMPORARY_PREFIX).permissions(Permissions::from_mode(0o700));
     let directory = std::fs::create_dir_all(parent).and_then(|()| builder.tempdir_in(parent));
     directory.with_context(|| format!("cannot create a file in {parent:?}"))
 }

@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use pailfs_duckdb::file_names::{WAL_SUFFIXES, is_wal_name};
+use pailfs_duckdb::file_names::{EXPORT_TEMPORARY_PREFIX, WAL_SUFFIXES, is_wal_name};
 use pailfs_engine::Snapshot;
 use pailfs_engine::format::ObjectId;
 use parking_lot::Mutex;
@@ -23,7 +23,6 @@ use super::output_file::OutputFile;
 use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
 use crate::{FileRecord, Namespace};
 
-const TEMPORARY_PREFIX: &str = ".pailfs-export-";
 const CONCURRENT_WRITES: usize = 8;
 
 /// For each log object that an export deletes, the number of its chunks that are not downloaded yet.
@@ -85,7 +84,7 @@ pub fn stage_file(source: &Path, output_directory: &Path) -> io::Result<TempPath
 
 fn create_temporary_file(directory: &Path) -> io::Result<(File, TempPath)> {
     let mut builder = tempfile::Builder::new();
-    builder.prefix(TEMPORARY_PREFIX).permissions(Permissions::from_mode(0o666));
+    builder.prefix(EXPORT_TEMPORARY_PREFIX).permissions(Permissions::from_mode(0o666));
     Ok(builder.tempfile_in(directory)?.into_parts())
 }
 
