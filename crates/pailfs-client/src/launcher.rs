@@ -67,7 +67,13 @@ impl DaemonAddress {
 /// Reports an argument that `pailfs serve` has rejected as the option of `ATTACH` that it came from.
 fn convert_usage_error(error: Error) -> Error {
     let message = error.message.trim_start_matches("error: ");
-    let is_usage_error = ["invalid value ", "unexpected argument "];
+    let is_usage_error = [
+        "a value is required ",
+        "invalid value ",
+        "the following required arguments ",
+        "unexpected argument ",
+        "unexpected value ",
+    ];
     if error.kind != ErrorKind::DaemonFailed
         || !is_usage_error.iter().any(|prefix| message.starts_with(prefix))
     {
