@@ -2,7 +2,7 @@
 # Writes and reads a volume with the stock DuckDB command line.
 # Usage: command_line.sh s3://bucket/shipments
 set -euo pipefail
-shopt -s nullglob
+shopt -s nullglob dotglob
 url=$1
 directory=$(mktemp --directory)
 cd "$directory"
@@ -17,8 +17,15 @@ trap remove_mounts EXIT
 
 pailfs mount "$url" writer --writer
 # Another file name would add a second database to an existing volume.
-paths=(writer/latest/*.{duckdb,ddb,db} shipments.duckdb)
-export DATABASE=${paths[0]##*/}
+export DATABASE=shipments.duckdb
+for path in writer/latest/*; do
+    # A database has DUCK at offset 8. A killed `pailfs export` leaves an incomplete one.
+    magic=$(head --bytes=12 "$path" | tr --delete --complement A-Z)
+    if [[ $magic == *DUCK && $path != */.pailfs-export-* ]]; then
+        DATABASE=${path##*/}
+        break
+    fi
+done
 duckdb "writer/latest/$DATABASE" "
     CREATE TABLE IF NOT EXISTS shipments (destination TEXT, weight DOUBLE);
     INSERT INTO shipments VALUES ('Lyon', 1.5);"

@@ -53,6 +53,17 @@ def test_examples_can_be_repeated_on_an_existing_database(url, open_writer, tmp_
     assert "Oslo,16.0" in run_program(sys.executable, EXAMPLES / "dataframes.py", url)
 
 
+@pytest.mark.parametrize("database", ["shipments", "a.DuckDB", ".hidden.duckdb"])
+def test_command_line_finds_a_database_of_any_name(
+    url, open_writer, open_reader, tmp_path, monkeypatch, database
+):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    with open_writer(database=database) as writer:
+        writer.execute(f"CREATE TABLE shipments (destination TEXT, weight DOUBLE); {INSERT}")
+    assert run_program(EXAMPLES / "command_line.sh", url).endswith("next snapshot,3\n")
+    assert open_reader().execute("SELECT count(*) FROM shipments").fetchall() == [(3,)]
+
+
 def test_live_totals_continue_after_a_killed_daemon(
     url, shipments_writer, cleanup, tmp_path, monkeypatch
 ):
