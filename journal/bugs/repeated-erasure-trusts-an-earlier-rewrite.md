@@ -9,3 +9,5 @@
 **Fix.** The snapshot's name has the rewritten version, and the `delete` needs the one of the current version. The `copy` runs regardless: it refuses a target that has other files, so it also completes a run that has ended after the `delete`.
 
 **Test.** `test_erasure_keeps_a_commit_that_has_followed_its_rewrite`.
+
+Twelve further orders of failed and repeated steps lost no row. In seven of them the `copy` refuses, and its error suggests `--replace`, which would install an empty or outdated rewrite. The manual warns of that.

@@ -3,11 +3,13 @@
 import sys
 
 import pytest
+from markdown_it import MarkdownIt
 
 import pailfs
 from e2e.commands import run_program, run_successfully
-from e2e.test_documentation import PAGES, SHELL
+from e2e.test_documentation import SHELL
 from e2e.test_erasure import URL, read_recipe
+from testkit.mount import REPOSITORY_ROOT
 
 QUERY = "SELECT destination FROM shipments ORDER BY ALL"
 
@@ -24,15 +26,25 @@ def read_destinations():
         return [destination for (destination,) in reader.execute(QUERY).fetchall()]
 
 
-def test_return_of_deleted_rows_keeps_later_rows_and_can_be_repeated(shipments_writer):
-    [source] = [source for _, source in PAGES["backup.md"] if "old.shipments" in source]
-    source = source.replace("at=now", f"at_version={shipments_writer.version}")
-    shipments_writer.execute(
-        "DELETE FROM shipments; INSERT INTO shipments VALUES ('Turin')"
-    ).close()
+@pytest.mark.parametrize("constraint", ["", "PRIMARY KEY"])
+def test_return_of_deleted_rows_keeps_later_changes_and_can_be_repeated(
+    store, open_writer, constraint
+):
+    store.s3.create_bucket(Bucket="bucket")
+    tokens = MarkdownIt().parse((REPOSITORY_ROOT / "docs/backup.md").read_text())
+    [source] = [token.content for token in tokens if "old.shipments" in token.content]
+    with open_writer(URL) as writer:
+        writer.execute(f"""
+            CREATE TABLE shipments (id INTEGER {constraint}, destination TEXT);
+            INSERT INTO shipments VALUES (1, 'Lyon'), (2, 'Oslo'), (3, 'Oslo'), (4, 'Bern')""")
+        source = source.replace("at=now", f"at_version={writer.version}")
+        writer.execute("""
+            DELETE FROM shipments WHERE id < 4;
+            UPDATE shipments SET destination = 'Rome';
+            INSERT INTO shipments VALUES (5, 'Turin')""")
     for _ in range(2):
         run_program(sys.executable, "-c", source)
-        assert read_destinations() == ["Lyon", "Oslo", "Oslo", "Turin"]
+        assert read_destinations() == ["Lyon", "Oslo", "Oslo", "Rome", "Turin"]
 
 
 def test_erasure_keeps_the_volume_if_its_rewrite_has_failed(shipments_writer):
