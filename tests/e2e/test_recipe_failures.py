@@ -1,5 +1,6 @@
 """The recipes of docs/backup.md lose no row if a step fails or is repeated."""
 
+import shlex
 import sys
 
 import pytest
@@ -12,6 +13,8 @@ from e2e.test_erasure import URL, read_recipe
 from testkit.mount import REPOSITORY_ROOT
 
 QUERY = "SELECT destination FROM shipments ORDER BY ALL"
+INSERTION_SOURCE = f"""import pailfs
+pailfs.open_writer("{URL}").execute("INSERT INTO shipments VALUES ('Turin')").close()"""
 
 
 @pytest.fixture
@@ -71,4 +74,26 @@ def test_erasure_keeps_a_commit_that_has_followed_its_rewrite(shipments_writer, 
     run_program(sys.executable, "-c", python_source)
     open_writer(URL).execute("INSERT INTO shipments VALUES ('Turin')").close()
     run_program(*SHELL, f"set +e\n{shell_source}")
+    assert read_destinations() == ["Oslo", "Oslo", "Turin"]
+
+
+def test_erasure_keeps_a_commit_from_during_its_rewrite(shipments_writer):
+    shipments_writer.close()
+    python_source, shell_source = read_recipe()
+    copy_statement = 'TO clean")\n'
+    assert copy_statement in python_source
+    insertion = f"    subprocess.run([sys.executable, '-c', {INSERTION_SOURCE!r}], check=True)\n"
+    python_source = python_source.replace(copy_statement, copy_statement + insertion)
+    run_program(sys.executable, "-c", f"import subprocess, sys\n{python_source}")
+    run_program(*SHELL, f"set +e\n{shell_source}")
+    assert read_destinations() == ["Oslo", "Oslo", "Turin"]
+
+
+def test_erasure_keeps_a_commit_from_during_its_verification(shipments_writer):
+    shipments_writer.close()
+    python_source, shell_source = read_recipe()
+    run_program(sys.executable, "-c", python_source)
+    insertion = shlex.join([sys.executable, "-c", INSERTION_SOURCE])
+    wrapper = f'pailfs() {{ if [[ $1 == verify ]]; then {insertion}; fi; command pailfs "$@"; }}'
+    run_program(*SHELL, f"set +e\n{wrapper}\n{shell_source}")
     assert read_destinations() == ["Oslo", "Oslo", "Turin"]
