@@ -20,7 +20,7 @@ pailfs mount "$url" writer --writer
 export DATABASE=shipments.duckdb
 for path in writer/latest/*; do
     # A database has DUCK at offset 8. A killed `pailfs export` leaves an incomplete one.
-    magic=$(head --bytes=12 "$path" | tr --delete --complement A-Z)
+    magic=$(head --bytes=12 "$path" | tr --delete --complement '[:upper:]')
     if [[ $magic == *DUCK && $path != */.pailfs-export-* ]]; then
         DATABASE=${path##*/}
         break
