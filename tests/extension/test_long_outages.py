@@ -4,6 +4,7 @@ import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 
 import duckdb
 import pytest
@@ -324,6 +325,49 @@ def test_active_readers_answer_although_their_daemon_is_killed_in_an_outage(
         time.sleep(FRESHNESS_BOUND_SECONDS)
         assert list(pool.map(count_rows, readers, timeout=60)) == [1, 1]
     assert [count_rows(reader) for reader in readers] == [2, 2]
+
+
+def test_outage_does_not_undo_the_refusal_of_the_next_daemon(store, writer, attach, pool):
+    reader = attach("reader", idle_timeout=3600, mount_options=["--sync-timeout=10s"])
+    daemon_pid = get_daemon_pid(reader)
+    assert count_rows(reader) == 1
+
+    def wait_for_row_count():
+        while True:
+            with suppress(duckdb.IOException):
+                return count_rows(reader)
+
+    with store.add_rule("error", client="reader", status=403):
+        kill_process(daemon_pid)
+        writer.execute("INSERT INTO items VALUES (1)")
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        with pytest.raises(duckdb.IOException, match="daemon failed"):
+            count_rows(reader)
+        outage = store.add_rule("reset", client="reader")
+    with outage:
+        row_count = pool.submit(wait_for_row_count)
+        # No event shows that the request gets no answer. This only adds time to fail.
+        wait([row_count], timeout=2 * FRESHNESS_BOUND_SECONDS)
+    assert row_count.result(60) == 2
+
+
+def test_outage_does_not_undo_a_short_refusal_of_a_killed_daemon(store, writer, open_reader, pool):
+    reader = open_reader(idle_timeout=3600)
+    daemon_pid = get_daemon_pid(reader)
+    assert count_rows(reader) == 1
+    with store.add_rule("error", client="reader", status=403):
+        writer.execute("INSERT INTO items VALUES (1)")
+        # This takes 5 s, in which the daemon reports to the reader twice a second.
+        with pytest.raises(pailfs.StaleSnapshotError, match="access denied"):
+            count_rows(reader, min_version=writer.version)
+        outage = store.add_rule("reset", client="reader")
+    with outage:
+        kill_process(daemon_pid)
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        row_count = pool.submit(count_rows, reader)
+        # No event shows that the request waits. This only adds time to fail.
+        wait([row_count], timeout=8)
+    assert row_count.result(60) == 2
 
 
 def test_throttling_of_the_next_daemon_is_no_outage(store, writer, attach, pool):

@@ -383,6 +383,8 @@ pub struct Freshness {
     pub is_awaiting_first_copy: bool,
     /// Whether the store answers requests.
     pub is_reachable: bool,
+    /// Whether the store has refused a poll, and has answered no read since.
+    pub is_refused: bool,
     /// For how long the requests to an unreachable store have been failing.
     pub failure_duration: Duration,
     /// Whether that is an outage, which suspends the freshness bound.

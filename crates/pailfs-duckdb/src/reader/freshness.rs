@@ -64,6 +64,7 @@ pub(super) struct FreshnessLog {
     confirmations: BTreeMap<u64, Duration>,
     last_report_at: Duration,
     is_unreachable: bool,
+    is_refused: bool,
     failure_duration: Duration,
     /// The last report for which [`Self::is_store_failing`] was true.
     failure_reported_at: Option<Duration>,
@@ -103,6 +104,7 @@ impl FreshnessLog {
             self.latest_version = freshness.version;
             self.first_version = freshness.first_version;
             self.is_unreachable = !freshness.is_reachable;
+            self.is_refused = freshness.is_refused;
             self.failure_duration = freshness.failure_duration;
             if self.is_store_failing(*measured_at) {
                 self.failure_reported_at = Some(*measured_at);
@@ -181,7 +183,8 @@ impl FreshnessLog {
         arrived_at: Duration,
     ) -> bool {
         let last_staleness = self.get_staleness(self.latest_version, self.last_report_at);
-        (self.is_unreachable || last_staleness <= FRESHNESS_BOUND)
+        !self.is_refused
+            && (self.is_unreachable || last_staleness <= FRESHNESS_BOUND)
             && version >= self.find_required_version(requirements.min_version)
             && !self.needs_version_check(requirements.min_version, version)
             && self.get_staleness(version, arrived_at) <= requirements.max_staleness
@@ -290,6 +293,7 @@ mod tests {
             first_version: Some(0),
             is_awaiting_first_copy: false,
             follower_outage_age: None,
+            is_refused: false,
             failed_poll_age: (!is_reachable).then_some(Duration::ZERO),
             staleness: vec![(7, Duration::from_secs(staleness))],
             lease_remaining: Some(Duration::from_secs(100)),

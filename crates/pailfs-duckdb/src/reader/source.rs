@@ -18,6 +18,8 @@ use super::follower::CHECK_INTERVAL;
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// How long the status waits for the next daemon. Requests wait as for the store.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
+/// An outage has lasted until an open's failure if its last failed probe was sent this recently.
+const MAX_OUTAGE_REPORT_AGE: Duration = Duration::from_secs(30);
 /// A request with `max_staleness` fails once the next daemon has been starting for this long. A
 /// running one detects a silent outage no sooner.
 const STRICT_RESTART_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,6 +43,8 @@ pub(super) struct Source {
     restart_began_at: Mutex<Option<Duration>>,
     /// A request that a starting daemon has sent at this time has failed, in an outage.
     restart_outage_at: Mutex<Option<Duration>>,
+    /// Whether an open has failed outside an outage since the last session began. An outage must not undo a refusal.
+    may_be_refused: AtomicBool,
     /// The first volume id and version that a daemon reported.
     first_state: OnceLock<(u64, u64)>,
     /// The highest version that a daemon has reported, and its series.
@@ -58,6 +62,7 @@ impl Source {
             reconnection: Mutex::default(),
             restart_began_at: Mutex::default(),
             restart_outage_at: Mutex::default(),
+            may_be_refused: AtomicBool::new(false),
             first_state: OnceLock::new(),
             newest_version: Mutex::default(),
             snapshots: Mutex::default(),
@@ -132,7 +137,7 @@ impl Source {
 
     /// Whether a starting daemon has reported an outage, in which a request that it sent after `time` has failed.
     pub fn has_restart_outage_since(&self, time: Duration) -> bool {
-        *self.restart_outage_at.lock() >= Some(time)
+        !self.may_be_refused.load(SeqCst) && *self.restart_outage_at.lock() >= Some(time)
     }
 
     fn request_freshness_with_timeout(
@@ -192,11 +197,18 @@ impl Source {
             });
             *self.restart_began_at.lock() = None;
             let session = result.inspect_err(|error| {
+                let min_outage_time = read_clock().saturating_sub(MAX_OUTAGE_REPORT_AGE);
+                if error.kind == ErrorKind::DaemonFailed
+                    && !self.has_restart_outage_since(min_outage_time)
+                {
+                    self.may_be_refused.store(true, SeqCst);
+                }
                 if check_wait(Duration::ZERO).is_ok() && error.kind != ErrorKind::Interrupted {
                     *last_failure = Some((read_clock(), error.clone()));
                 }
             })?;
             *self.session.lock() = session;
+            self.may_be_refused.store(false, SeqCst);
             if self.is_closed.load(SeqCst) {
                 self.close();
             }
