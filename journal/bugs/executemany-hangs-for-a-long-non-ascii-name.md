@@ -6,6 +6,6 @@
 
 **Cause.** The regular expression for a name had two alternatives that both match such a letter, and it backtracked through all combinations.
 
-**Fix.** It has one character class.
+**Fix.** The repetition is possessive. One character class up to U+10FFFF also worked, but added 17 ms to the import.
 
 **Test.** `test_long_non_ascii_name_causes_no_exponential_backtracking`.

@@ -8,4 +8,6 @@
 
 **Fix.** Such a volume is not created, as in a bucket. An existing one still opens, and is still not listed. A listed name that would be decoded is now escaped.
 
+**Open.** A directory that is not UTF-8 is not listed, and a `?` is listed unescaped, which SQL reads as the start of options.
+
 **Test.** `test_listing_of_a_directory_has_the_url_of_each_volume`.

@@ -15,8 +15,8 @@ import duckdb
 from .sql import quote_identifier, quote_string
 
 _QUOTED_NAME = r'"(?:[^"]|"")+"'
-# DuckDB accepts `$` and every non-ASCII character in a name.
-_NAME = rf"(?:[\w$\x80-\U0010ffff]+|{_QUOTED_NAME})"
+# DuckDB accepts `$` and every non-ASCII character in a name. Backtracking would be exponential.
+_NAME = rf"(?:(?:[\w$]|[^\x00-\x7f])++|{_QUOTED_NAME})"
 _STATEMENT_PATTERN = re.compile(
     rf"\s*(?:insert\s+(?:or\s+\w+\s+)?into|(?P<update>update)|(?P<delete>delete)\s+from)\s+"
     rf"(?:(?P<qualifier>{_NAME})\s*\.\s*)*(?P<table>{_NAME})(?P<rest>.*)",
