@@ -1,4 +1,4 @@
-# A daemon exceeded its memory bound
+# A daemon exceeds its memory bound (partly fixed)
 
 **Found by** an independent tester (a model).
 
@@ -10,17 +10,12 @@ checkpoint had written 30,000 blocks.
 | Cause | Fix |
 |---|---|
 | A prefetch kept the content of a batch of 8 MiB until its last chunk had arrived. No budget counted that | It drops each chunk, which is in the cache |
-| Each download budget admitted 2 MiB for any volume that held nothing | Such requests share half of the budget's size, and at least 8 MiB. One that is a second old no longer counts, and a request for one chunk never waits |
-| Each volume had a whole budget for replies | All volumes also share twice that budget |
+| Each download budget admits 2 MiB for any volume that holds nothing | None. 6affb322 limited the sum, which [starved healthy volumes](stalled-volumes-starve-a-healthy-scan.md) |
+| Each volume has a whole budget for replies | None, for the same reason |
 | `Snapshot::find_chunks` ran a future of 25 KB for each hint | The [batched lookups](../daemon-cpu.md) had removed that: the tester's attach takes 13 MiB |
 
-The 100 scans now take 80 MiB. The three changes were measured only together.
+The 100 scans now take 159 to 172 MiB. With the limit on downloads they took 75 MiB, and the limit on replies gained nothing measurable beside it.
 
-**Wrong guess.** The report named the two budgets. With only those, the volumes' requests would alternate, and each volume would hold a partial batch.
+**Still open.** 250 scans take 355 MiB. With `--memory-limit=16MiB`, 32 scans take 57 to 146 MiB of the documented 152, depending on how many requests overlap. So an expected failure could pass by chance.
 
-**Limit.** A volume whose download has stalled for over a second keeps up to 4 MiB beyond the bound, as does a reply that waits that long. Otherwise it would block the other volumes.
-
-**Cost.** While the budget is full and volumes stall together, another volume's large download or read waits a second for each 8 MiB or more that is ahead of it.
-
-**Tests.** `test_concurrent_scans_of_many_volumes_stay_within_the_memory_limit` in `tests/e2e/test_daemon_bounds.py`, which took 289 MiB and takes 70, and
-`large_first_requests_wait_for_each_other_until_they_end_or_stall` in `crates/pailfs-engine/src/fair_budget.rs`. The attach has no test.
+**Test.** `test_concurrent_scans_of_many_volumes_retain_no_prefetched_batch` in `tests/e2e/test_daemon_bounds.py`. The attach has no test.

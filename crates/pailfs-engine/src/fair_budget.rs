@@ -4,26 +4,16 @@
 //! - The total stays within the capacity.
 //! - It stays within its equal share, and leaves at least as much as it holds of the overdraft, which is
 //!   half the capacity. So each further stalled volume only halves what the next one can take.
-//! - It holds nothing. So each volume always has one request in progress. The large ones of these
-//!   *first requests* wait for each other, but not for one that has stalled.
+//! - It holds nothing. So each volume always has one request in progress.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
-
-use crate::format::MAX_CHUNK_BYTES;
 
 const OVERDRAFT_DIVISOR: u64 = 2;
-/// The large first requests share as many bytes as the overdraft has, and at least this many.
-const MIN_FIRST_REQUEST_BYTES: u64 = 8 << 20;
-/// A first request of this age counts as stalled.
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct FairBudget {
     capacity_bytes: u64,
@@ -36,27 +26,6 @@ struct Usage {
     total_bytes: u64,
     /// The number of accounts that hold bytes.
     holder_count: u64,
-    /// When each large first request counts as stalled, and its size, by the address of its account.
-    first_requests: BTreeMap<usize, (Instant, u64)>,
-}
-
-impl Usage {
-    /// Records a first request of `byte_count` bytes, unless the others leave too few of `max_bytes`.
-    fn try_add_first_request(
-        &mut self,
-        account_id: usize,
-        byte_count: u64,
-        max_bytes: u64,
-    ) -> bool {
-        let now = Instant::now();
-        self.first_requests.retain(|_, (stalls_at, _)| now < *stalls_at);
-        let used_bytes: u64 = self.first_requests.values().map(|(_, bytes)| bytes).sum();
-        let is_allowed = used_bytes < max_bytes;
-        if is_allowed {
-            self.first_requests.insert(account_id, (now + FIRST_REQUEST_TIMEOUT, byte_count));
-        }
-        is_allowed
-    }
 }
 
 /// One volume's use of a [`FairBudget`].
@@ -91,17 +60,11 @@ impl BudgetAccount {
         let (mut usage, capacity_bytes) = (self.budget.usage.lock(), self.budget.capacity_bytes);
         let (held_bytes, total_bytes) =
             (self.held_bytes.load(Relaxed), usage.total_bytes + byte_count);
-        let overdraft_bytes = capacity_bytes / OVERDRAFT_DIVISOR;
-        let is_allowed = if total_bytes <= capacity_bytes {
-            true
-        } else if held_bytes == 0 {
-            let max_bytes = overdraft_bytes.max(MIN_FIRST_REQUEST_BYTES);
-            byte_count <= MAX_CHUNK_BYTES.into()
-                || usage.try_add_first_request(self.get_id(), byte_count, max_bytes)
-        } else {
-            held_bytes + byte_count <= capacity_bytes / usage.holder_count
-                && total_bytes + held_bytes + byte_count <= capacity_bytes + overdraft_bytes
-        };
+        let is_allowed = held_bytes == 0
+            || total_bytes <= capacity_bytes
+            || (held_bytes + byte_count <= capacity_bytes / usage.holder_count
+                && total_bytes + held_bytes + byte_count
+                    <= capacity_bytes + capacity_bytes / OVERDRAFT_DIVISOR);
         is_allowed.then(|| {
             self.set_held_bytes(&mut usage, held_bytes + byte_count);
             BudgetPermit { account: self.clone(), byte_count }
@@ -113,19 +76,12 @@ impl BudgetAccount {
             let release = pin!(self.budget.release.notified());
             match self.try_acquire_bytes(byte_count) {
                 Some(permit) => return permit,
-                None => timeout(FIRST_REQUEST_TIMEOUT, release).await.unwrap_or(()),
+                None => release.await,
             }
         }
     }
 
-    fn get_id(&self) -> usize {
-        std::ptr::from_ref(self).addr()
-    }
-
     fn set_held_bytes(&self, usage: &mut Usage, held_bytes: u64) {
-        if held_bytes == 0 {
-            usage.first_requests.remove(&self.get_id());
-        }
         let previous_bytes = self.held_bytes.swap(held_bytes, Relaxed);
         usage.total_bytes = usage.total_bytes + held_bytes - previous_bytes;
         usage.holder_count =
@@ -169,22 +125,16 @@ mod tests {
         assert_eq!(acquire_all(&budget.open_account()).len(), 32);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn large_first_requests_wait_for_each_other_until_they_end_or_stall() {
-        let (budget, request_bytes) = (FairBudget::new(4 << 20), 2 << 20);
-        let try_acquire = || budget.open_account().try_acquire_bytes(request_bytes);
-        let mut permits = Vec::from_iter((0..100).filter_map(|_| try_acquire()));
-        assert_eq!(permits.len(), 6);
-        assert!(budget.open_account().try_acquire_bytes(MAX_CHUNK_BYTES.into()).is_some());
-        permits.pop();
-        permits.push(try_acquire().unwrap());
-        let started_at = Instant::now();
-        budget.open_account().acquire_bytes(request_bytes).await;
-        assert_eq!(started_at.elapsed(), FIRST_REQUEST_TIMEOUT);
+    #[test]
+    fn a_large_first_request_waits_for_no_other_account() {
+        let budget = FairBudget::new(4 << 20);
+        let try_acquire = |_| budget.open_account().try_acquire_bytes(2 << 20);
+        let permits = Vec::from_iter((0..100).filter_map(try_acquire));
+        assert_eq!(permits.len(), 100);
     }
 
-    #[tokio::test]
-    async fn a_release_ends_a_wait() {
+    #[test]
+    fn a_release_ends_a_wait() {
         let account = FairBudget::new(10).open_account();
         let mut permits = acquire_all(&account);
         let mut wait = pin!(account.acquire_bytes(4));
