@@ -16,7 +16,7 @@ With those spare connections, the test at a limit of 128 then hung in the gate. 
 Leaving 48 descriptors fixed that, but admitted too few sessions at that limit. Leaving 64 made a cached read wait behind a blocked one at a limit of 256.
 
 **The connections to the store** had no limit, so a burst of downloads took the remaining descriptors, and kept them for 15 s. They now get what the sessions and the daemon's own 30 leave, and at least 10.
-Data requests use half of that, but each class of each volume can always send one. A pool with too many connections is replaced, which closes the idle ones, and a session borrows no descriptor that the store uses.
+Data requests use half of that, [and a share for each volume](stalled-volumes-exhaust-the-daemons-descriptors.md). A pool with too many connections is replaced, which closes the idle ones, and a session borrows no descriptor that the store uses.
 So 40 descriptors are always left, and a limit of 128 admits 17 sessions. 46 were still too many.
 
 **Limit.** After an attach has lowered the store's share, the excess connections end only with the next request. Mounts have no such limit.

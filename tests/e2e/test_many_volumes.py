@@ -14,7 +14,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import get_status
+from e2e.commands import get_status, run_successfully
 from e2e.support import find_daemons, get_daemon_pid, wait_until
 from e2e.test_daemon_status import read_endpoint
 from extension.attachments import kill_process
@@ -285,6 +285,38 @@ def test_burst_of_downloads_stays_within_the_descriptors(store, writers, create_
     store.set_network(latency_ms=(200, 200))
     assert readers.execute("SELECT count_if(id = hash(rowid)) FROM a.large") == [(8_000_000,)]
     assert readers.get_daemon_status("a")["store"]["failed_requests"] == 0
+
+
+@pytest.mark.emulator_only
+def test_stalled_volumes_leave_descriptors_for_a_healthy_one(store, writers, create_tenants):
+    for name in "ab":
+        writers.execute(f"CREATE TABLE {name}.large AS {LARGE_TABLE}; CHECKPOINT {name}")
+        # A reader prefetches the last checkpoints' blocks, which must not be those of `large`.
+        for index in range(3):
+            writers.execute(f"CREATE TABLE {name}.small_{index} AS SELECT 1; CHECKPOINT {name}")
+    stalled = {f"branch_{index}": create_tenants("readers") for index in range(12)}
+    healthy = create_tenants("readers")
+    healthy.attach_volume("b", idle_timeout=3600)
+    [pid] = healthy.list_daemon_pids(["b"])
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
+    for name, tenant in stalled.items():
+        run_successfully("branch", "create", store.get_url("a"), store.get_url(name))
+        tenant.attach_volume(name, idle_timeout=3600)
+        assert tenant.list_daemon_pids([name]) == {pid}
+
+    query = "SELECT count_if(id = hash(rowid)) FROM {}.large"
+    with (
+        ThreadPoolExecutor(len(stalled) + 1) as pool,
+        store.add_rule("pause", method="GET", key_contains="a/logs") as rule,
+    ):
+        scans = [
+            pool.submit(tenant.execute, query.format(name)) for name, tenant in stalled.items()
+        ]
+        # Retries count too, so this is reached under any limit on concurrent requests.
+        rule.wait_until_triggered(36, timeout=60)
+        assert pool.submit(healthy.execute, query.format("b")).result(30) == [(2_000_000,)]
+        assert healthy.get_daemon_status("b")["store"]["failed_requests"] == 0
+    assert [scan.result() for scan in scans] == [[(2_000_000,)]] * len(stalled)
 
 
 def can_attach(readers, alias):

@@ -4,7 +4,7 @@
 //! further connections borrow the rest. At least a sixteenth remains, and limits the connections to the store.
 
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_store::{count_connections, set_max_connection_count};
+use pailfs_store::{count_required_connections, set_max_connection_count};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
@@ -48,7 +48,7 @@ impl DescriptorPermit {
     fn borrow_descriptor() -> Result<Self> {
         let permit = Usage { reserved_count: 0, borrowed_count: 1 };
         Self::acquire_permit(permit, |usage, limit| {
-            let used_count = OWN_DESCRIPTOR_COUNT + count_connections();
+            let used_count = OWN_DESCRIPTOR_COUNT + count_required_connections();
             usage.count_all() + UNCOUNTED_DESCRIPTOR_COUNT.max(limit / 8).max(used_count) < limit
         })
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
 use crate::Result;
+use crate::connection_limit::RequestPermit;
 use crate::limiter::Limiter;
 use crate::progress::{CallProgress, Transfer};
 use crate::requests::Requests;
@@ -55,7 +56,7 @@ pub(crate) struct Outcome<T> {
     pub silence: Duration,
 }
 
-impl Attempt<'_> {
+impl<'a> Attempt<'a> {
     /// Sends the request, and duplicates while it is slow. The first definite answer wins.
     pub async fn run<T, F>(&self, send: &impl Fn() -> F) -> Outcome<T>
     where
@@ -78,6 +79,8 @@ impl Attempt<'_> {
         let (mut progressed_at, mut advanced_at) = (requests.last_sent_at, requests.last_sent_at);
         let (mut max_offset, mut was_paused) = (self.progress.max_offset.load(Relaxed), false);
         let (mut wait, mut probed_at) = (hedge_delay, None);
+        // A data request has at most one duplicate in flight.
+        let mut hedge_permit = None;
         loop {
             wait = wait.min(CHECK_INTERVAL);
             let wait_started_at = platform.get_time();
@@ -106,7 +109,7 @@ impl Attempt<'_> {
                 (max_offset, advanced_at) = (self.progress.max_offset.load(Relaxed), now);
             }
             let link_state = self.progress.direction.window.get_link_state();
-            if probed_at.is_none() && self.try_probe(&requests) {
+            if probed_at.is_none() && self.try_probe(&requests, &mut hedge_permit) {
                 requests.add_request(Transfer::new(self.progress, true), start_request);
                 probed_at = Some(now);
             }
@@ -123,7 +126,7 @@ impl Attempt<'_> {
             );
             // Each duplicate of a large upload makes progress, which would postpone the timeout.
             let may_hedge = now >= hedge_at && now - advanced_at < self.timeout;
-            if may_hedge && self.try_hedge(&requests) {
+            if may_hedge && self.try_hedge(&requests, &mut hedge_permit) {
                 requests.add_request(Transfer::new(self.progress, true), start_request);
                 hedge_delay = hedge_delay.max(REPEATED_HEDGE_DELAY);
             }
@@ -155,13 +158,17 @@ impl Attempt<'_> {
     }
 
     /// Takes a probe from the hedge budget, if the first of `requests` needs one.
-    fn try_probe<T>(&self, requests: &Requests<impl Future<Output = (usize, T)>>) -> bool {
+    fn try_probe<T>(
+        &self,
+        requests: &Requests<impl Future<Output = (usize, T)>>,
+        permit: &mut Option<RequestPermit<'a>>,
+    ) -> bool {
         self.progress.is_data
             && !self.progress.is_write
             && requests.last_sent_at.elapsed() >= PROBE_DURATION
             && requests.get_transfer(0).needs_longer_than(PROBE_DURATION * 2)
             && self.progress.direction.window.is_underused()
-            && self.try_hedge(requests)
+            && self.try_hedge(requests, permit)
     }
 
     fn compute_hedge_time(
@@ -181,7 +188,12 @@ impl Attempt<'_> {
         }
     }
 
-    fn try_hedge<T>(&self, requests: &Requests<impl Future<Output = (usize, T)>>) -> bool {
+    /// Returns whether to send a duplicate. That of a data request needs `permit`, which this sets.
+    fn try_hedge<T>(
+        &self,
+        requests: &Requests<impl Future<Output = (usize, T)>>,
+        permit: &mut Option<RequestPermit<'a>>,
+    ) -> bool {
         // A caller that wants one attempt overlaps its own calls.
         let may_hedge = !self.call.policy.timeout.is_zero();
         if self.call.is_page {
@@ -196,7 +208,13 @@ impl Attempt<'_> {
                 && (requests.last_sent_at.elapsed() >= OVERLOADED_HEDGE_DELAY
                     || !self.executor.get_adaptive_limit(self.call).is_converging())
         };
-        may_hedge && (!self.progress.is_data || (has_capacity() && self.limiter.try_hedge()))
+        let mut try_admit = || {
+            // The permit of an earlier duplicate, which has ended, is returned first.
+            *permit = None;
+            *permit = self.limiter.try_admit_hedge();
+            permit.is_some()
+        };
+        may_hedge && (!self.progress.is_data || (has_capacity() && try_admit()))
     }
 }
 

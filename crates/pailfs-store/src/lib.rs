@@ -47,7 +47,7 @@ pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, Object
 pub use bucket_limit::{BucketLimits, PeriodicRequest};
 pub use conditional::PutOutcome;
 pub use connection::{AccessIdentity, StoreConnection};
-pub use connection_limit::{count_connections, set_max_connection_count};
+pub use connection_limit::{count_required_connections, set_max_connection_count};
 pub use error::{Failure, FailureKind, Result, StoreError};
 pub use health::StoreMetrics;
 pub use histogram::{LATENCY_BOUNDS_SECONDS, LatencyCounts, LatencyHistogram};

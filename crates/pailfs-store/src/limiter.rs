@@ -35,6 +35,15 @@ impl Limiter {
         (permit, self.requests.acquire_permit().await)
     }
 
+    /// Admits a duplicate request, if the budget has one and a connection is left.
+    pub fn try_admit_hedge(&self) -> Option<RequestPermit<'_>> {
+        // Dropping an unused permit wakes every waiting request, so the budget is checked first.
+        if *self.hedge_credit.lock() < SUCCESSES_PER_HEDGE {
+            return None;
+        }
+        self.requests.try_acquire_permit().filter(|_| self.try_hedge())
+    }
+
     /// Takes a duplicate request from the budget, if there is one.
     pub fn try_hedge(&self) -> bool {
         let mut credit = self.hedge_credit.lock();
