@@ -18,7 +18,7 @@ identity. Comparing its key id with the providers' works only for providers that
 
 **Gap,** found by another independent tester (a model): the load ran inside the request, whose timeout cancelled a provider of 15 s each time. It now has a task of its own.
 
-**Regression,** found by the lead (a model): a secret with its own `ENDPOINT` got the process's default credentials, so their session token reached another service.
+**Regression,** found by an independent tester (a model), from the code: a secret with its own `ENDPOINT` got the process's default credentials, so their session token reached another service.
 The providers now replace the keys only if the secret's endpoint is that of the variables, or Amazon S3 without them, and the profile names no other. Such a secret otherwise needs `REFRESH auto`.
 
 **Test.** The last five tests of `tests/e2e/test_secrets.py`. They edit a stored `http` secret, since the tests lack the `aws` extension.
