@@ -6,7 +6,7 @@
 
 **Cause.** A directory is percent-decoded, and a listing returns the decoded names as keys. No key can have a control character.
 
-**Fix.** Such a volume is not created, as in a bucket. An existing one still opens, and is still not listed. A listed name that would be decoded is now escaped.
+**Fix.** Such a volume is not created, as in a bucket. An existing one still opens, and [is listed](listed-url-selects-another-volume.md). A listed name that would be decoded is now escaped.
 
 **Open.** A directory that is not UTF-8 is not listed, and a `?` is listed unescaped, which SQL reads as the start of options.
 

@@ -84,12 +84,19 @@ def test_trailing_delimiter_creates_no_volume(
     assert open_reader(url + suffix).execute("FROM names").fetchall() == [(url,), ("new",)]
 
 
-def test_reader_takes_no_option_from_the_name_of_its_volume(url, open_reader, tmp_path):
+def test_reader_takes_no_option_from_the_name_of_its_volume(
+    store, url, open_reader, open_writer, tmp_path
+):
     """In the path of an ATTACH, `%3F` before an option starts the query."""
     literal_url = f"{url}%3Fwriter=true"
-    import_name(literal_url, tmp_path / "source.duckdb")
+    import_name(url, path := tmp_path / "source.duckdb")
+    assert "start of its options" in run_expecting_error("import", path, literal_url)
+    # An earlier release has created such volumes.
+    for key, body in read_bucket(store).items():
+        store.put_object(key.replace("volume/", "volume%3Fwriter=true/", 1), body)
+    open_writer(url).execute("DELETE FROM names").close()
     epoch = get_status(literal_url)["epoch"]
-    assert open_reader(literal_url).execute("FROM names").fetchall() == [(literal_url,)]
+    assert open_reader(literal_url).execute("FROM names").fetchall() == [(url,)]
     assert get_status(literal_url)["epoch"] == epoch
 
 
@@ -101,3 +108,27 @@ def test_listing_of_a_directory_has_the_url_of_each_volume(tmp_path):
         run_successfully("import", path, url)
     assert "control character %0A" in run_expecting_error("import", path, f"{root_url}/a%0Ab")
     assert json.loads(run_successfully("list", root_url, "--json")) == urls
+
+
+def test_each_listed_directory_url_selects_its_volume_in_sql(tmp_path):
+    root_directory = tmp_path / "volumes"
+    names = [
+        "a",
+        "a?writer=true",
+        "a%3Fat=now",
+        "a&key=1",
+        "year=1/why?",
+        "a\nb/c",
+        "\udcff/\udcfe",
+    ]
+    for index, name in enumerate(names):
+        with duckdb.connect(path := tmp_path / f"{index}.duckdb") as connection:
+            connection.execute(f"CREATE TABLE items AS SELECT {index}")
+        run_successfully("import", path, (tmp_path / "new").as_uri())
+        (root_directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "new").rename(root_directory / name)
+    indexes = []
+    for url in json.loads(run_successfully("list", root_directory.as_uri(), "--json")):
+        with attach_volume(url, tmp_path / "cache") as connection:
+            indexes += fetch_row(connection, "FROM items")
+    assert sorted(indexes) == list(range(len(names)))

@@ -2,13 +2,13 @@
 //!
 //! Invariant: the text of a [`VolumeUrl`] parses to the same URL, so one process can pass it to another.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use percent_encoding::percent_decode_str;
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
 /// S3 allows 1,024 bytes in a key; the rest is reserved for the keys inside a volume.
 const MAX_PREFIX_BYTES: usize = 768;
@@ -21,6 +21,9 @@ const CREDENTIAL_WORDS: [&str; 7] = ["key", "secret", "token", "signature", "pas
 
 /// Each element has the marks that can open and close one quotation.
 const QUOTATION_MARKS: [&str; 6] = ["\"", "'", "`", "“”„", "‘’‚", "«»"];
+
+/// What a directory's name escapes if it is not its own segment. Without `=`, no option follows a `%3F`.
+const ESCAPED_CHARACTERS: &AsciiSet = &CONTROLS.add(b'%').add(b'?').add(b'=');
 
 const SCHEMES: [(&str, Scheme); 4] =
     [("s3", Scheme::S3), ("gs", Scheme::Gcs), ("az", Scheme::Azure), ("file", Scheme::File)];
@@ -97,6 +100,25 @@ fn has_credential(prefix: &str) -> bool {
     })
 }
 
+/// Whether `prefix` has `%3F` before `NAME=`, which can start the options in the path of an `ATTACH`.
+fn has_escaped_query(prefix: &str) -> bool {
+    let is_name =
+        |name: &str| !name.is_empty() && name.chars().all(|c| c.is_ascii_lowercase() || c == '_');
+    let mut queries = prefix.split("%3F").skip(1).chain(prefix.split("%3f").skip(1));
+    queries.any(|query| query.split_once('=').is_some_and(|(name, _)| is_name(name)))
+}
+
+/// Returns the segment of a `file://` URL that selects the directory `name` in every interface.
+fn encode_directory_name(name: &[u8]) -> String {
+    let is_literal = |text: &&str| {
+        percent_decode_str(text).eq(text.bytes())
+            && !text.contains(|c: char| c == '?' || c.is_ascii_control())
+            && !has_credential(text)
+    };
+    let literal = str::from_utf8(name).ok().filter(is_literal);
+    literal.map_or_else(|| percent_encode(name, ESCAPED_CHARACTERS).to_string(), str::to_owned)
+}
+
 /// Whether Azure stores `key` under another name: it removes a segment's final periods, and reads a
 /// backslash as a slash.
 pub fn is_renamed_by_azure(key: &str) -> bool {
@@ -121,12 +143,17 @@ impl VolumeUrl {
 
     /// Returns the URL of `prefix`, which a listing of this URL has returned.
     pub fn join_prefix(&self, prefix: &str) -> Self {
-        let has_escape = percent_decode_str(prefix).ne(prefix.bytes());
-        let prefix = match self.scheme == Scheme::File && has_escape {
-            true => &prefix.replace('%', "%25"),
-            false => prefix,
-        };
-        Self { prefix: format!("{}{prefix}", self.prefix), ..self.clone() }
+        match self.scheme {
+            Scheme::File => (prefix.split_terminator('/'))
+                .fold(self.clone(), |url, name| url.join_directory(name.as_ref())),
+            _ => Self { prefix: format!("{}{prefix}", self.prefix), ..self.clone() },
+        }
+    }
+
+    /// Returns the URL of the subdirectory `name` of this `file://` URL.
+    pub fn join_directory(&self, name: &OsStr) -> Self {
+        let segment = encode_directory_name(name.as_encoded_bytes());
+        Self { prefix: format!("{}{segment}/", self.prefix), ..self.clone() }
     }
 
     fn get_parent(&self) -> Option<Self> {
@@ -156,12 +183,15 @@ impl VolumeUrl {
             "its URL contains '?' or '#', but a volume URL has no query or fragment; set options \
              with variables such as AWS_REGION and AWS_ENDPOINT_URL"
                 .to_owned()
+        } else if self.scheme != Scheme::File && has_escaped_query(&self.prefix) {
+            // Only a directory has another spelling.
+            "its URL contains '%3F' before NAME=, which an ATTACH reads as the start of its options"
+                .to_owned()
         } else if let Some(cause) = self.describe_pasted_character() {
             cause
         } else if self.scheme == Scheme::File
             && let Some(byte) = percent_decode_str(&self.prefix).find(u8::is_ascii_control)
         {
-            // No key can contain it, so a listing of the parent directory would omit the volume.
             format!("its directory contains the control character %{byte:02X}; remove it")
         } else if let Some(extension) = extension
             && FILE_EXTENSIONS.iter().any(|known| known.eq_ignore_ascii_case(extension))
@@ -284,11 +314,19 @@ mod tests {
             "s3://b/v/x.DB/",
             "s3://b/v?region=x",
             "s3://b/v#x/y",
+            "s3://b/v%3Fwriter=true",
+            "s3://b/why%3F/v%3fat_version=1",
             "s3://b/v\u{200b}",
         ] {
             assert!(check(text).is_err(), "{text}");
         }
-        for text in ["s3://b.db", "s3://b/duckdb", "s3://b/sales.db/v", "s3://b/v1.2"] {
+        for text in [
+            "s3://b.db",
+            "s3://b/duckdb",
+            "s3://b/sales.db/v",
+            "s3://b/v1.2",
+            "s3://b/why%3F/year=1",
+        ] {
             assert!(check(text).is_ok(), "{text}");
         }
     }
