@@ -11,6 +11,7 @@ The shell block had the same fault: it read the version before `verify`, which d
 
 **Not chosen.** `writer.version` of the deleting writer, because the checkpoint of its close is a later version.
 
-**What stays.** A writer that opens, commits and closes between the last `status` and the `delete`. The recipe requires stopped writers.
+**Second fix.** A writer could still open, commit and close between the last `status` and the `delete`. The condition of `delete`'s tombstone is the manifest that it has read before its prompt.
+So the recipe now compares the version while that prompt waits, and then answers it. An option `--if-version` would be shorter, and was left out as a new feature.
 
-**Test.** `test_erasure_keeps_a_commit_from_during_its_rewrite` and `test_erasure_keeps_a_commit_from_during_its_verification`.
+**Test.** `test_erasure_keeps_a_commit_from_during_its_rewrite`, `test_erasure_keeps_a_commit_from_during_its_verification` and `test_erasure_keeps_a_commit_that_follows_its_last_status`.

@@ -24,6 +24,12 @@ def shipments_writer(store, open_writer):
     return open_writer(URL, database="shipments.duckdb").execute(statement)
 
 
+def read_undo_recipe():
+    tokens = MarkdownIt().parse((REPOSITORY_ROOT / "docs/backup.md").read_text())
+    [source] = [token.content for token in tokens if "old.shipments" in token.content]
+    return source
+
+
 def read_destinations():
     with pailfs.open_reader(URL) as reader:
         return [destination for (destination,) in reader.execute(QUERY).fetchall()]
@@ -34,13 +40,11 @@ def test_return_of_deleted_rows_keeps_later_changes_and_can_be_repeated(
     store, open_writer, constraint
 ):
     store.s3.create_bucket(Bucket="bucket")
-    tokens = MarkdownIt().parse((REPOSITORY_ROOT / "docs/backup.md").read_text())
-    [source] = [token.content for token in tokens if "old.shipments" in token.content]
     with open_writer(URL) as writer:
         writer.execute(f"""
             CREATE TABLE shipments (id INTEGER {constraint}, destination TEXT);
             INSERT INTO shipments VALUES (1, 'Lyon'), (2, 'Oslo'), (3, 'Oslo'), (4, 'Bern')""")
-        source = source.replace("at=now", f"at_version={writer.version}")
+        source = read_undo_recipe().replace("at=now", f"at_version={writer.version}")
         writer.execute("""
             DELETE FROM shipments WHERE id < 4;
             UPDATE shipments SET destination = 'Rome';
@@ -48,6 +52,14 @@ def test_return_of_deleted_rows_keeps_later_changes_and_can_be_repeated(
     for _ in range(2):
         run_program(sys.executable, "-c", source)
         assert read_destinations() == ["Lyon", "Oslo", "Oslo", "Rome", "Turin"]
+
+
+def test_return_of_deleted_rows_runs_as_printed(store, open_writer):
+    store.s3.create_bucket(Bucket="bucket")
+    with open_writer(URL) as writer:
+        writer.execute("CREATE TABLE shipments AS SELECT 1 AS id, 'Lyon' AS destination")
+    run_program(sys.executable, "-c", read_undo_recipe())
+    assert read_destinations() == ["Lyon"]
 
 
 def test_erasure_keeps_the_volume_if_its_rewrite_has_failed(shipments_writer):
@@ -95,5 +107,15 @@ def test_erasure_keeps_a_commit_from_during_its_verification(shipments_writer):
     run_program(sys.executable, "-c", python_source)
     insertion = shlex.join([sys.executable, "-c", INSERTION_SOURCE])
     wrapper = f'pailfs() {{ if [[ $1 == verify ]]; then {insertion}; fi; command pailfs "$@"; }}'
+    run_program(*SHELL, f"set +e\n{wrapper}\n{shell_source}")
+    assert read_destinations() == ["Oslo", "Oslo", "Turin"]
+
+
+def test_erasure_keeps_a_commit_that_follows_its_last_status(shipments_writer):
+    shipments_writer.close()
+    python_source, shell_source = read_recipe()
+    run_program(sys.executable, "-c", python_source)
+    insertion = shlex.join([sys.executable, "-c", INSERTION_SOURCE])
+    wrapper = f'pailfs() {{ if [[ $1 == snapshot ]]; then {insertion}; fi; command pailfs "$@"; }}'
     run_program(*SHELL, f"set +e\n{wrapper}\n{shell_source}")
     assert read_destinations() == ["Oslo", "Oslo", "Turin"]
