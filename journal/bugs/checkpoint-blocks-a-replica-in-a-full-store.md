@@ -10,11 +10,8 @@
 
 **Cost.** A checkpoint without a summary still counts as a commit: that of a mount, or of an encrypted database. So does a header that cannot be read within 10 s.
 
-**Open.** A full store admits only DELETEs, so the readers' state can go from answering to waiting, and back to answering, once each.
-
-- If the follower is stopped and restarted, they answer with old data. A follower that exited instead would give them the same data, and would not resume once there is space.
-- If the source is lost while they wait, they wait until the follower is stopped. Deleting the record there would give old answers for good after any outage of 12 s, so the wait was kept.
-
-Both are expected failures in `tests/known_issues/test_availability.py`. A fix needs a stock of markers that are stored while there is space.
+**Open.** A full store admits only DELETEs, so each change of the readers' state [uses up a marker](restarted-follower-in-a-full-store.md).
+If the source is lost while they wait, they wait until the follower is stopped. Showing a stop there would spend the last markers on any outage of 12 s, so the wait was kept.
+`test_replica_in_a_full_store_answers_after_its_source_is_lost` is the expected failure.
 
 **Test.** `test_replica_in_a_full_store_keeps_its_marker_until_a_checkpoint_has_a_new_commit`.

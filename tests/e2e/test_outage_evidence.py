@@ -174,6 +174,32 @@ def test_replica_that_is_behind_in_a_full_store_answers_only_once_its_follower_i
         assert (is_waiting, row_count.result(60)) == (True, 1)
 
 
+def test_replica_in_a_full_store_waits_after_its_follower_is_restarted(
+    regions, writer, cleanup, monkeypatch
+):
+    west = regions.stores["west"]
+    is_full = route_follower_through_proxy(west, cleanup, monkeypatch)
+    follower = regions.start_follower()
+    follower.wait_for_version(writer.version)
+    wait_until(lambda: west.list_objects("volume/follower"))
+    reader = regions.open_reader(idle_timeout=600)
+    is_full.set()
+    version = insert_row(writer)
+    wait_until(lambda: not west.list_objects("volume/unthrottled"))
+    follower.stop()
+    with pytest.raises(pailfs.StaleSnapshotError, match="follower"):
+        count_rows(reader, min_version=version)
+    regions.start_follower()
+    wait_until(lambda: not west.list_objects("volume/unrestarted"))
+    time.sleep(FRESHNESS_BOUND_SECONDS)
+    with ThreadPoolExecutor() as pool:
+        row_count = start_waiting_query(pool, west, reader)
+        is_full.clear()
+        assert row_count.result(60) == 2
+    assert west.list_objects("volume/unstopped")
+    assert west.list_objects("volume/unrestarted")
+
+
 def test_throttled_follower_keeps_its_marker_while_the_replica_is_current(regions, writer):
     """Without the marker, queries would block if the follower were cut off next."""
     west, follower = regions.stores["west"], regions.start_follower()

@@ -128,15 +128,18 @@ def test_replica_in_a_full_store_answers_after_its_source_is_lost(
 
 
 @pytest.mark.emulator_only
-def test_replica_in_a_full_store_waits_after_its_follower_is_restarted(regions, full_replica, pool):
+def test_replica_in_a_full_store_answers_after_the_second_stop_of_its_follower(
+    regions, writer, full_replica, pool
+):
     follower, reader = full_replica
     follower.stop()
-    regions.start_follower()
-    time.sleep(FRESHNESS_BOUND_SECONDS)
+    follower = regions.start_follower()
+    wait_until(lambda: not regions.stores["west"].list_objects("volume/unrestarted"))
+    follower.stop()
     with reader:
-        query = pool.submit(count_rows, reader)
-        if wait([query], 60).done:
-            check_result(query.result(), expected=2, symptom=1)
+        query = pool.submit(count_rows, reader, min_version=writer.version)
+        check_completion(query, timeout=FRESHNESS_BOUND_SECONDS + 5)
+    assert "follower has stopped" in str(query.exception())
 
 
 def test_dormant_reader_answers_in_an_outage_if_its_wal_exceeds_the_caches(

@@ -19,6 +19,10 @@ pub const COPY_RECORD_KEY: &str = "copy";
 pub const FOLLOWER_RECORD_KEY: &str = "follower";
 /// The object that a replica's follower deletes while the store defers its writes.
 pub const UNTHROTTLED_KEY: &str = "unthrottled";
+/// The object that a replica's follower deletes if it stops while a full store keeps it behind.
+pub const UNSTOPPED_KEY: &str = "unstopped";
+/// The object that a follower deletes if it is behind after such a stop.
+pub const UNRESTARTED_KEY: &str = "unrestarted";
 pub(crate) const LOG_PREFIX: &str = "logs/";
 pub(crate) const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
@@ -85,6 +89,8 @@ pub(crate) fn is_fixed_key(key: &str) -> bool {
         COPY_RECORD_KEY,
         FOLLOWER_RECORD_KEY,
         UNTHROTTLED_KEY,
+        UNSTOPPED_KEY,
+        UNRESTARTED_KEY,
         MANIFEST_KEY,
         OWNER_KEY,
         LINEAGE_KEY,

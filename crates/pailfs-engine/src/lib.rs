@@ -70,7 +70,10 @@ pub use error::{Error, Result};
 pub use fetch::ReadClass;
 pub use history::RestorePoint;
 pub use ids::{ChunkKey, Epoch, FileId, Version};
-pub use keys::{COPY_RECORD_KEY, FOLLOWER_RECORD_KEY, MANIFEST_KEY, UNTHROTTLED_KEY};
+pub use keys::{
+    COPY_RECORD_KEY, FOLLOWER_RECORD_KEY, MANIFEST_KEY, UNRESTARTED_KEY, UNSTOPPED_KEY,
+    UNTHROTTLED_KEY,
+};
 pub use lease::LeaseInfo;
 pub use lease_summary::LeaseSummary;
 pub use misses::detect_miss;

@@ -16,8 +16,8 @@ use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{
     FOLLOWER_RECORD_KEY, HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, HISTORY_SUMMARY_KEY, LINEAGE_KEY,
-    MANIFEST_KEY, OWNER_KEY, RELEASE_PREFIX, UNTHROTTLED_KEY, WRITER_LOG_KEY, is_fixed_key,
-    is_random_key, parse_dormancy_key, parse_settings_key,
+    MANIFEST_KEY, OWNER_KEY, RELEASE_PREFIX, UNRESTARTED_KEY, UNSTOPPED_KEY, UNTHROTTLED_KEY,
+    WRITER_LOG_KEY, is_fixed_key, is_random_key, parse_dormancy_key, parse_settings_key,
 };
 use crate::lease::LeaseEtags;
 use crate::{Epoch, Error, Result, Volume};
@@ -226,7 +226,7 @@ pub(crate) async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> 
             !is_random_key(key, PROBE_PREFIX)
                 && key != HEARTBEAT_KEY
                 && key != FOLLOWER_RECORD_KEY
-                && key != UNTHROTTLED_KEY
+                && ![UNTHROTTLED_KEY, UNSTOPPED_KEY, UNRESTARTED_KEY].contains(&key.as_str())
                 && key != HEARTBEAT_REQUEST_KEY
                 && parse_dormancy_key(key).is_none()
                 // The `delete` of an earlier release keeps these.

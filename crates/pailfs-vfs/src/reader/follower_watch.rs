@@ -14,7 +14,7 @@
 //!   could lag, and is treated as in an outage.
 //! - That duration starts again if the store throttles a write of this reader, or if the follower has
 //!   deleted [`UNTHROTTLED_KEY`]: a follower that is throttled or out of space can store no record either.
-//!   The latter also ends the outage that its last record reports.
+//!   The latter also ends the outage that its last record reports, unless the other markers show a stop.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,10 +22,10 @@ use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, FollowerRecord, Manifest};
 use pailfs_engine::{
-    Error, FOLLOWER_RECORD_KEY, Head, OutageEvidence, Reader, Result, UNTHROTTLED_KEY, Volume,
-    WriteProbe,
+    Error, FOLLOWER_RECORD_KEY, Head, OutageEvidence, Reader, Result, UNRESTARTED_KEY,
+    UNSTOPPED_KEY, UNTHROTTLED_KEY, Volume, WriteProbe,
 };
-use pailfs_store::{MIN_OUTAGE_DURATION, RetryPolicy, StoreError};
+use pailfs_store::{MIN_OUTAGE_DURATION, RetryPolicy, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -79,7 +79,7 @@ struct WatchState {
     unchanged_since: Duration,
     /// When the first check since then has found no throttling.
     unthrottled_at: Option<Duration>,
-    /// Whether the last answered poll has looked for [`UNTHROTTLED_KEY`], and has missed it.
+    /// Whether the last answered poll has looked for [`UNTHROTTLED_KEY`], and has missed it without a stop.
     is_marker_deleted: bool,
     last_started_at: Option<Duration>,
     running_count: usize,
@@ -171,6 +171,13 @@ fn is_followed(manifest: &Manifest, confirmed_at: Duration) -> bool {
     manifest.get_replica_state().is_some() && confirmed_at < Duration::MAX
 }
 
+/// Whether a follower has stopped while a full store kept it behind, and none has been behind since.
+async fn has_stopped_in_full_store(store: &Store) -> pailfs_store::Result<bool> {
+    // In the opposite order, the PUTs of a new follower could land between the two reads.
+    Ok(store.get_optional(UNRESTARTED_KEY).await?.is_some()
+        && store.get_optional(UNSTOPPED_KEY).await?.is_none())
+}
+
 impl FollowerWatch {
     pub fn new(
         volume: &Arc<Volume>,
@@ -247,7 +254,8 @@ impl FollowerWatch {
             record.has_unthrottled_marker && (is_due || record.interruption.is_some())
         };
         let is_marker_deleted = record.as_ref().is_some_and(needs_marker)
-            && store.get_optional(UNTHROTTLED_KEY).await?.is_none();
+            && store.get_optional(UNTHROTTLED_KEY).await?.is_none()
+            && !has_stopped_in_full_store(&store).await?;
         if is_due && !is_marker_deleted && self.state.lock().unthrottled_at.is_none() {
             let is_throttled = self.write_probe.detect_throttling().await;
             let (mut state, now) = (self.state.lock(), self.volume.get_time());

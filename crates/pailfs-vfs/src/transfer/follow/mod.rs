@@ -202,7 +202,7 @@ impl Follower {
 
     /// Tells the replica's readers that the follower has stopped, and releases both leases.
     pub async fn close(&self) {
-        if self.marker.delete_record_if_full(self.target.get_store()).await
+        if self.marker.report_stop_if_full(self.target.get_store()).await
             && let Some(records) = &self.session.lock().records
         {
             records.writer.fail(Error::Closed);

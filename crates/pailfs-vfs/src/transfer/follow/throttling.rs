@@ -3,15 +3,20 @@
 //! Such a follower may be unable to store anything, so the signal is the *absence* of the marker
 //! [`UNTHROTTLED_KEY`]. One DELETE that the store admits is then enough for throttling of any duration.
 //! See journal/outage-definition.md.
+//!
+//! A full store accepts no marker until an operator acts. There, the absence of [`UNSTOPPED_KEY`] cancels
+//! that signal, and the absence of [`UNRESTARTED_KEY`] restores it. So the last state makes readers wait.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use pailfs_engine::format::{Envelope, FollowerRecord};
-use pailfs_engine::{Error, FOLLOWER_RECORD_KEY, Result, Snapshot, UNTHROTTLED_KEY, Volume};
+use pailfs_engine::{
+    Error, Result, Snapshot, UNRESTARTED_KEY, UNSTOPPED_KEY, UNTHROTTLED_KEY, Volume,
+};
 use pailfs_store::{MIN_OUTAGE_DURATION, Store};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -65,7 +70,8 @@ impl UnthrottledMarker {
                 self.may_be_deleted.store(true, Relaxed);
                 drop(target.delete(&[UNTHROTTLED_KEY.into()]).await);
                 self.may_be_deleted.store(true, Relaxed);
-                sleep(MIN_THROTTLING_DURATION).await;
+                let cancellation = timeout(MIN_THROTTLING_DURATION, cancel_stop(target));
+                drop(join(cancellation, sleep(MIN_THROTTLING_DURATION)).await);
             }
         }
     }
@@ -76,9 +82,14 @@ impl UnthrottledMarker {
 
     /// Precedes the record that follows `last_record`.
     pub async fn store_if_due(&self, target: &Store, last_record: &FollowerRecord) -> Result<()> {
-        if self.may_be_deleted.swap(false, Relaxed)
-            || last_record.sequence.is_multiple_of(RECORDS_PER_MARKER)
-        {
+        let is_renewal_due = last_record.sequence.is_multiple_of(RECORDS_PER_MARKER);
+        if is_renewal_due {
+            // The second marker alone would show a stop.
+            for key in [UNSTOPPED_KEY, UNRESTARTED_KEY] {
+                target.put(key, last_record.encode()).await?;
+            }
+        }
+        if self.may_be_deleted.swap(false, Relaxed) || is_renewal_due {
             target.put(UNTHROTTLED_KEY, last_record.encode()).await?;
             self.is_store_full.store(false, Relaxed);
             self.has_session_lacked_space.store(false, Relaxed);
@@ -86,12 +97,18 @@ impl UnthrottledMarker {
         Ok(())
     }
 
-    /// Shows a stop in a full store, which would refuse the marker until an operator acts. Readers ignore a
-    /// missing marker if the record is missing too. The process must store no further record.
-    pub async fn delete_record_if_full(&self, target: &Store) -> bool {
-        self.is_store_full.load(Relaxed)
-            && target.delete(&[FOLLOWER_RECORD_KEY.into()]).await.is_ok()
+    /// Shows a stop if a full store has caused the deletion of the marker, and returns whether it has.
+    pub async fn report_stop_if_full(&self, target: &Store) -> bool {
+        self.is_store_full.load(Relaxed) && target.delete(&[UNSTOPPED_KEY.into()]).await.is_ok()
     }
+}
+
+/// Cancels the stop that an earlier follower has shown, if there is one.
+async fn cancel_stop(target: &Store) -> Result<()> {
+    if target.get_optional(UNSTOPPED_KEY).await?.is_none() {
+        target.delete(&[UNRESTARTED_KEY.into()]).await?;
+    }
+    Ok(())
 }
 
 /// Whether `source` can have a commit after the sync that `replica` has copied.
