@@ -40,6 +40,18 @@ effect, and so has a change of DNS or of the profile's file.
 shows another writer in the replacement's epoch. The socket protocol has a new version. The test is
 `..._after_its_profile_has_led_to_a_copy`.
 
-**Still open:** after 17 takeovers of the original, its manifest no longer has that epoch. Refusing then would also refuse every process
-that has once replaced its own writer, which `test_own_takeover_outlasts_its_record_in_the_manifest` forbids. The expected failure is in
-`tests/known_issues/test_fencing.py`.
+**Fifth trigger:** after 17 takeovers of the original, its manifest no longer listed that epoch, and the replacement counted without a proof.
+
+**Fifth fix:** no later writer of the process counts without a proof. Before the fence, the daemon looks each one up as a repeated `copy` does
+for its ancestry: in the 256 writers of a manifest of format 3, the writer log, and the restore points. Each open at the URL renews the writer
+that is looked up, so it is usually in the manifest, and no request is needed. This also ends the refusal of a process that had replaced its own
+writer through another name of the endpoint. The socket protocol has a new version. The tests are the case `18` of the fourth fix's test, and
+those with `outlasts` or `remembers` in their names.
+
+**Not chosen:** the daemon's resolved endpoint as a part of the address. It would have missed a change of DNS.
+
+**Cost:** on a volume of format 1 or 2, a process that has replaced its own writer needs `takeover=true` once over 16 other writers have
+opened since its last open, unless a restore point shows that open. So can one whose volume has lost its manifest.
+
+**Limit:** a process that has over 16 unclosed writers of one volume forgets those that it replaced over 16 epochs ago, because each open renews
+a record for each. If such a replacement was in a copy, the process can still fence the original's writer. This follows from the code.

@@ -278,9 +278,12 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_through_a_prof
     assert successor.read_line() == "committed"
 
 
+@pytest.mark.parametrize("successor_count", [1, 18])
 def test_fenced_process_fences_no_successor_after_its_profile_has_led_to_a_copy(
-    store, url, start_python, monkeypatch, cleanup, tmp_path
+    store, url, start_python, monkeypatch, cleanup, tmp_path, successor_count
 ):
+    """Both stores have one address, as after a change of DNS."""
+
     def attach_writer(target_store, **options):
         (tmp_path / "config").write_text(f"[default]\nendpoint_url = {target_store.get_endpoint()}")
         with monkeypatch.context() as patch:
@@ -289,13 +292,20 @@ def test_fenced_process_fences_no_successor_after_its_profile_has_led_to_a_copy(
             name = "original" if target_store is store else "copy"
             return attach_volume(url, tmp_path / name, writer=True, **options)
 
+    store.set_network(latency_ms=(0, 0))
     other_store = cleanup.enter_context(Store(latency_ms=(0, 0)))
     attach_writer(store).execute("CREATE TABLE items AS SELECT 0 AS id").close()
     with attach_writer(store):
         for key, body in read_bucket(store).items():
             other_store.put_object(key, body)
         attach_writer(other_store).close()
-        successor = start_python("writer = pailfs.open_writer(url); print('open'); input()")
+        successor = start_python(f"""
+            for _ in range({successor_count - 1}):
+                pailfs.open_writer(url).close()
+            writer = pailfs.open_writer(url)
+            print("open")
+            input()
+        """)
         assert successor.read_line() == "open"
     with pytest.raises(duckdb.IOException, match="takeover=true"):
         attach_writer(store)
@@ -303,14 +313,17 @@ def test_fenced_process_fences_no_successor_after_its_profile_has_led_to_a_copy(
     attach_writer(store).close()
 
 
-def test_own_takeover_outlasts_its_record_in_the_manifest(attach, start_mount):
+@pytest.mark.parametrize("endpoint_name", ["old", "other"])
+def test_own_takeover_outlasts_its_record_in_the_manifest(attach, start_mount, endpoint_name):
     """Other processes replace the writer of that takeover, which has closed."""
     with attach("old", writer=True):
-        attach("old", writer=True, takeover=True).execute("CREATE TABLE items (id INT)").close()
+        attach(endpoint_name, writer=True, takeover=True).execute(
+            "CREATE TABLE items (id INT)"
+        ).close()
     attach("other", writer=True).close()
     for index in range(18):
         start_mount(f"writer-{index}", writer=True).unmount()
-    for name in ("other", "old"):
+    for name in ("other", endpoint_name):
         attach(name, writer=True).close()
 
 
@@ -346,3 +359,25 @@ def test_service_that_is_stopped_in_its_trial_open_fences_no_writer(
     service.wait(60)
     writer.execute("INSERT INTO items VALUES (1)")
     assert count_rows(writer) == 2
+
+
+def test_own_takeover_outlasts_later_writers_of_its_process_in_format_2(store, attach, monkeypatch):
+    """That format records only 16 replaced writers, so each open must renew the exemption."""
+    monkeypatch.setenv("PAILFS_NEW_VOLUME_FORMAT", "2")
+    monkeypatch.setenv("PAILFS_INITIAL_RETENTION", "0s")
+    store.set_network(latency_ms=(0, 0))
+    with attach("old", writer=True):
+        attach("old", writer=True, takeover=True).execute("CREATE TABLE items (id INT)").close()
+    for _ in range(19):
+        attach("old", writer=True).close()
+
+
+def test_process_replaces_more_of_its_writers_than_it_remembers(store, attach):
+    store.set_network(latency_ms=(0, 0))
+    writer = attach("old", writer=True)
+    for _ in range(19):
+        with writer:
+            writer = attach("old", writer=True, takeover=True)
+    writer.close()
+    for name in ("other", "old"):
+        attach(name, writer=True).close()

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 19;
+pub const PROTOCOL_VERSION: u32 = 20;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -311,12 +311,18 @@ pub struct UnclosedWriter {
     pub is_working: bool,
     /// Whether it is working in the DuckDB instance that sends the request.
     pub is_attached: bool,
-    /// The last writer that its process has opened after it, at another address. That can have been in a
-    /// copy of the volume, so it counts only for a manifest that records it.
-    pub successor_id: Option<u64>,
-    /// The writer with which its process has replaced it at its own address. That too can have been in a copy,
-    /// after a change of DNS or of a profile, so it counts unless the manifest shows another writer of its epoch.
+    /// The last writer that its process has opened after it, at the URL of the request.
+    pub successor: Option<WriterIdentity>,
+    /// The writer with which its process has replaced it at its own address.
     pub replacement: Option<WriterIdentity>,
+}
+
+impl UnclosedWriter {
+    /// Returns later writers of its process. Each can have been in a copy of the volume, even at the same
+    /// address after a change of DNS or of a profile. So it counts only if the volume has a record of it.
+    pub fn list_own_successors(&self) -> impl Iterator<Item = WriterIdentity> {
+        self.successor.into_iter().chain(self.replacement)
+    }
 }
 
 /// The writers that a manifest records.
@@ -329,15 +335,11 @@ pub struct WriterHistory {
 }
 
 impl WriterHistory {
-    /// Whether `writer` was replaced, and its process has opened no writer of this volume since.
+    /// Whether `writer` was replaced, and no later writer of its process is recorded.
     pub fn has_fenced(&self, writer: &UnclosedWriter) -> bool {
         let is_recorded = |id| id == self.current.writer_id || self.previous_ids.contains(&id);
-        let may_be_ancestor = |other: WriterIdentity| {
-            is_recorded(other.writer_id) || self.has_dropped_epoch(other.epoch)
-        };
         self.has_replaced(writer)
-            && !writer.successor_id.is_some_and(is_recorded)
-            && !writer.replacement.is_some_and(may_be_ancestor)
+            && !writer.list_own_successors().any(|successor| is_recorded(successor.writer_id))
     }
 
     /// Whether the writer of `epoch` is too old to be recorded.

@@ -3,7 +3,7 @@
 
 use futures::future::try_join;
 
-use crate::format::{CopyReceipt, Lineage, Manifest, VersionRange};
+use crate::format::{CopyReceipt, Lineage, Manifest, VersionRange, WriterId};
 use crate::keys::SNAPSHOT_PREFIX;
 use crate::recovery::COUNTER_GAP;
 use crate::rollback::{ManifestOrigin, keep_outage};
@@ -115,6 +115,18 @@ impl Volume {
         let (loss, ancestry) =
             try_join(self.find_loss(commit.version), self.trace_writers(manifest, commit)).await?;
         Ok(loss.unwrap_or(ancestry))
+    }
+
+    /// Whether a record proves that `writer_id` was the volume's writer in `epoch`. `manifest` is any of
+    /// its versions. Sends no request if that has the record.
+    pub async fn has_recorded_writer(
+        &self,
+        manifest: &Manifest,
+        epoch: Epoch,
+        writer_id: WriterId,
+    ) -> Result<bool> {
+        let origin = ManifestOrigin { version: Version(0), epoch, writer_id };
+        Ok(self.trace_writers(manifest, origin).await? == Ancestry::Confirmed)
     }
 
     /// Returns `None` if the lineage shows that damage has not taken the commit `version`. Fails if the

@@ -1,13 +1,14 @@
 //! The requests of a writer.
 
+use std::mem::take;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_client::protocol::{FileInfo, KnownWriters, WriterHistory, WriterIdentity};
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_engine::Version;
-use pailfs_engine::format::Manifest;
+use pailfs_engine::format::{Manifest, WriterId};
+use pailfs_engine::{Epoch, Version, Volume};
 use pailfs_vfs::{Role, ScanId, WritableDirectory, WritableFile};
 
 use crate::Server;
@@ -68,6 +69,26 @@ fn check_predecessor(manifest: &Manifest, known_writers: &KnownWriters) -> Resul
     Err(Error::new(ErrorKind::Fenced, message))
 }
 
+/// Removes each unclosed writer after which its own process has opened a writer of `volume`.
+/// [`check_predecessor`] sees only the last 16 writers, and the volume's other records have older ones.
+async fn remove_succeeded_writers(
+    volume: &Volume,
+    manifest: &Manifest,
+    known_writers: &mut KnownWriters,
+) -> Result<()> {
+    'writers: for writer in take(&mut known_writers.unclosed) {
+        let successors = writer.list_own_successors();
+        for successor in successors.filter(|other| other.volume_id == manifest.volume_id.0) {
+            let (epoch, id) = (Epoch(successor.epoch), WriterId(successor.writer_id));
+            if volume.has_recorded_writer(manifest, epoch, id).await.map_err(convert_error)? {
+                continue 'writers;
+            }
+        }
+        known_writers.unclosed.push(writer);
+    }
+    Ok(())
+}
+
 /// Opens the writer, unless `session` or the daemon ends first: a takeover that outlived its client
 /// would fence a later writer, and leave none.
 pub(crate) async fn fence_writers(
@@ -87,7 +108,7 @@ pub(crate) async fn fence_writers(
 /// Replaces the reader that showed the files for the client's checks with the writer.
 async fn replace_role(
     server: &Server,
-    known_writers: KnownWriters,
+    mut known_writers: KnownWriters,
     inactive_version: Option<u64>,
 ) -> Result<WriterHistory> {
     let _guard = server.role_change.lock().await;
@@ -98,6 +119,10 @@ async fn replace_role(
     let open_writer = server.config.open_writer.as_ref();
     let open_writer = open_writer
         .ok_or_else(|| describe_invalid_request("the daemon was started as a reader"))?;
+    if let Some(Role::Reader(snapshots)) = &previous_role {
+        let manifest = snapshots.get_latest_snapshot().get_manifest().clone();
+        remove_succeeded_writers(&server.config.volume, &manifest, &mut known_writers).await?;
+    }
     let refusal = Arc::new(OnceLock::new());
     let shared_refusal = refusal.clone();
     let check_manifest = move |manifest: &Manifest| {

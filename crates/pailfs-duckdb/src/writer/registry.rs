@@ -42,6 +42,10 @@ const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 10] = [
     b"STORAGE_EMULATOR_HOST",
 ];
 
+/// Each open renews a record for each unclosed writer of its volume. Above this many, it removes those
+/// that this process has replaced over 16 epochs ago.
+const MAX_UNCLOSED_WRITERS: usize = 16;
+
 static VOLUMES: Mutex<BTreeMap<VolumeKey, VolumeRecord>> = Mutex::new(BTreeMap::new());
 /// Locked only while [`VOLUMES`] is.
 static WRITER_LOG: Mutex<WriterLog> = Mutex::new(WriterLog::new());
@@ -136,8 +140,10 @@ impl Registration {
             let (own_key, url_key) =
                 (hash_own_replacement(writer.identity), self.hash_replacement(writer.identity));
             let key = match writer.replacement {
-                // No later manifest can show that this replacement was in a copy.
-                Some(replacement) if history.has_dropped_epoch(replacement.epoch) => {
+                Some(replacement)
+                    if unclosed.len() > MAX_UNCLOSED_WRITERS
+                        && history.has_dropped_epoch(replacement.epoch) =>
+                {
                     for key in [writer.identity.writer_id.into(), own_key, url_key] {
                         volumes.remove(&key);
                         log_last_writer(key, None);
@@ -145,8 +151,7 @@ impl Registration {
                     continue;
                 }
                 None if predecessor == Some(writer.identity) => own_key,
-                _ if history.has_fenced(writer) || writer.successor_id.is_some() => url_key,
-                _ => continue,
+                _ => url_key,
             };
             volumes.entry(key).or_default().last_writer = Some(history.current);
             log_last_writer(key, Some(history.current));
@@ -165,8 +170,8 @@ impl Registration {
         self.history.get().expect("the writer has fenced its predecessors")
     }
 
-    /// Returns the key of the last writer that this process has opened at this URL after `writer`,
-    /// which had another address. See [`UnclosedWriter::successor_id`].
+    /// Returns the key of the last writer that this process has opened at this URL after `writer`.
+    /// See [`UnclosedWriter::successor`].
     fn hash_replacement(&self, writer: WriterIdentity) -> VolumeKey {
         xxh3_128(format!("{} {}", self.url, writer.writer_id).as_bytes())
     }
@@ -200,13 +205,12 @@ impl Registration {
                 session.check_failure().is_ok().then_some((writer_id, *instance_id))
             }));
         let unclosed = identities.into_values().map(|identity| {
-            let successor = find_last_writer(self.hash_replacement(identity));
             let instance_id = working.get(&identity.writer_id);
             UnclosedWriter {
                 identity,
                 is_working: instance_id.is_some(),
                 is_attached: instance_id == Some(&self.instance_id),
-                successor_id: successor.map(|writer| writer.writer_id),
+                successor: find_last_writer(self.hash_replacement(identity)),
                 replacement: find_last_writer(hash_own_replacement(identity)),
             }
         });
