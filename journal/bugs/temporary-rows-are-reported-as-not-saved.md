@@ -1,11 +1,18 @@
-# A failed commit reports saved temporary rows as not saved (open)
+# A failed commit reported saved temporary rows as not saved
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A transaction runs `EXECUTE add_row(nextval('db.ids'))` into a temporary table, and commits after the writer of `db` was fenced. The error says `the transaction was not saved`, but the temporary table keeps the row.
+**Symptom.** A transaction ran `EXECUTE add_row(nextval('db.ids'))` into a temporary table, and committed after the writer of `db` was fenced. The error said `the transaction was not saved`, but the temporary table kept the row.
 
-**Cause.** From the source: `HasCommittedOtherDatabase` uses `MetaTransaction::ModifiedDatabase`, which DuckDB does not set for the temporary database.
+**Cause.** DuckDB commits the databases of a transaction in the reverse order of their first use. An unqualified name uses the temporary database first, which then commits last. With qualified names, it committed before the volume.
 
-**Fix.** None was attempted. The state `COMMITTED` of the temporary database does not tell whether it had changes, so it could report lost rows as committed.
+**Wrong guess.** That it takes a sequence, and an error of `HasCommittedOtherDatabase`. Two plain inserts with qualified names had the same result.
 
-**Test.** The expected failure `test_failed_commit_with_temporary_rows_and_a_sequence_states_its_true_outcome` in `tests/known_issues/test_transaction_outcomes.py`.
+**Fix.** After each statement, the temporary database moves before every writer in that order. So a refused commit rolls it back.
+
+**The opposite case,** found by the developer (a model): the temporary database can fail its own commit after the volume has saved, as with a duplicate key for a new unique index. That error had no outcome, and a
+repetition would have duplicated the volume's rows. It now says that the volume's changes were saved.
+
+**Cost.** With qualified names, that failure used to roll back the volume too. It now has the same outcome as with unqualified names.
+
+**Test.** `test_refused_commit_keeps_no_temporary_rows` and `test_failed_commit_of_a_temporary_table_says_that_the_volume_has_saved` in `tests/extension/test_commit_outcomes.py`.

@@ -1,6 +1,7 @@
 """`Connection::Commit` of DuckDB's C++ API reports an aborted transaction, as `COMMIT` does."""
 
 import ctypes
+import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -71,6 +72,20 @@ class CppClient:
     def try_query(self, query):
         return self._library.duckdb_query(self._connection, query.encode(), None) == 0
 
+    def interrupt_commit(self):
+        """Returns the error of a COMMIT that is interrupted between its submission and its end."""
+        library = self._library
+        library.duckdb_pending_error.restype = ctypes.c_char_p
+        statement, pending = ctypes.c_void_p(), ctypes.c_void_p()
+        assert library.duckdb_prepare(self._connection, b"COMMIT", ctypes.byref(statement)) == 0
+        assert library.duckdb_pending_prepared(statement, ctypes.byref(pending)) == 0
+        library.duckdb_interrupt(self._connection)
+        library.duckdb_pending_execute_task(pending)
+        error = library.duckdb_pending_error(pending).decode()
+        library.duckdb_destroy_pending(ctypes.byref(pending))
+        library.duckdb_destroy_prepare(ctypes.byref(statement))
+        return error
+
     def end_transaction(self, *, should_commit):
         return self._library.end_transaction(self._connection, should_commit).decode()
 
@@ -122,3 +137,18 @@ def test_only_the_commit_of_aborted_changes_of_a_volume_fails(
     assert client.try_query("BEGIN; INSERT INTO db.items VALUES (2)")
     assert client.end_transaction(should_commit=True) == ""
     assert open_reader(url).execute("FROM items").fetchall() == [(2,)]
+
+
+def test_commit_that_is_interrupted_before_it_reaches_the_volume_states_its_outcome(client):
+    def interrupt_commit():
+        assert client.try_query("BEGIN; INSERT INTO db.items VALUES (1)")
+        error = client.interrupt_commit()
+        # The transaction has ended if another thread has executed the COMMIT's operator.
+        assert not client.try_query("COMMIT")
+        assert client.try_query("SELECT error('saved') FROM db.items")
+        return error
+
+    message = "Interrupted!; the transaction was not saved"
+    assert interrupt_commit() == f"INTERRUPT Error: {message}"
+    assert client.try_query("SET errors_as_json = true")
+    assert json.loads(interrupt_commit())["exception_message"] == message

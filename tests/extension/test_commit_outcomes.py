@@ -163,3 +163,38 @@ def test_commit_of_an_aborted_transaction_without_writes_returns(attach):
     with pytest.raises(duckdb.InvalidInputException):
         writer.execute("SELECT error('failed') FROM items").fetchall()
     assert fetch_row(writer.commit(), WEIGHT) == (0,)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "EXECUTE add_order(nextval('db.ids'))",
+        "INSERT INTO db.main.items VALUES (2, 0); INSERT INTO temp.main.orders VALUES (1)",
+    ],
+    ids=["sequence", "rows"],
+)
+def test_refused_commit_keeps_no_temporary_rows(attach, statements):
+    """The transaction uses the volume first, so DuckDB would commit it last."""
+    writer = attach("writer", writer=True).execute(f"""
+        {SCHEMA}; CREATE SEQUENCE ids; CREATE TEMPORARY TABLE orders (id INT);
+        PREPARE add_order AS INSERT INTO temp.orders VALUES ($1)
+    """)
+    writer.execute(f"BEGIN; FROM db.items; {statements}; COMMIT")
+    writer.execute("DELETE FROM items WHERE id = 2")
+    writer.execute(f"BEGIN; FROM db.items; {statements}")
+    attach("successor", writer=True)
+    with pytest.raises(duckdb.TransactionException, match=r"writer fenced.*was not saved"):
+        writer.execute("COMMIT")
+    assert writer.execute("FROM temp.orders").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("first_table", ["db.items", "temp.orders"])
+def test_failed_commit_of_a_temporary_table_says_that_the_volume_has_saved(attach, first_table):
+    writer = attach("writer", writer=True).execute(f"""
+        {SCHEMA}; CREATE TEMPORARY TABLE orders AS SELECT 1 AS id;
+        BEGIN; FROM {first_table}; UPDATE db.items SET weight = 5;
+        INSERT INTO temp.orders VALUES (1); CREATE UNIQUE INDEX order_ids ON temp.orders (id)
+    """)
+    with pytest.raises(duckdb.TransactionException, match=r"duplicate key.*db\W* were saved"):
+        writer.execute("COMMIT")
+    assert fetch_row(attach("reader"), WEIGHT) == (5,)

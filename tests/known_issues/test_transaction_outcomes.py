@@ -1,9 +1,6 @@
-"""Transactions that expire early, or that report a wrong outcome."""
+"""Transactions that expire early."""
 
 import time
-
-import duckdb
-import pytest
 
 from e2e.support import get_daemon_pid
 from extension.attachments import fetch_row, kill_process, wait_for_writer
@@ -14,7 +11,7 @@ from extension.test_daemon_restarts import (
     drop_table,
     sql_writer,  # noqa: F401
 )
-from known_issues.symptoms import KNOWN_ISSUE, report_matching_error, report_symptom_if
+from known_issues.symptoms import KNOWN_ISSUE, report_matching_error
 
 pytestmark = KNOWN_ISSUE
 
@@ -33,17 +30,3 @@ def test_snapshot_that_an_outage_has_extended_outlives_its_daemon(store, attach,
     kill_process(pid)
     with report_matching_error("snapshot expired"):
         assert fetch_row(transaction, CHECK_ROWS) == (ROW_COUNT,)
-
-
-def test_failed_commit_with_temporary_rows_and_a_sequence_states_its_true_outcome(attach):
-    writer = attach("writer", writer=True).execute("""
-        CREATE SEQUENCE ids; CREATE TABLE items (id INT); CREATE TEMPORARY TABLE orders (id INT);
-        PREPARE add_order AS INSERT INTO temp.orders VALUES ($1);
-        BEGIN; FROM db.items; EXECUTE add_order(nextval('db.ids'))
-    """)
-    attach("successor", writer=True)
-    with pytest.raises(duckdb.TransactionException, match="writer fenced") as failure:
-        writer.execute("COMMIT")
-    rows, message = writer.execute("FROM temp.orders").fetchall(), str(failure.value)
-    report_symptom_if(rows == [(1,)] and "not saved" in message, f"{rows=} after: {message}")
-    assert rows == ([] if "not saved" in message else [(1,)])

@@ -10,6 +10,7 @@
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "patches/attach_lock.hpp"
+#include "patches/failed_commits.hpp"
 #include "replay/replay_isolation.hpp"
 
 namespace pailfs {
@@ -21,6 +22,7 @@ void RegisterStates(ClientContext &context) {
 	RegisterCancellationState(context);
 	RegisterDefaultDatabase(context);
 	RegisterExitGuard(context);
+	RegisterFailedCommitState(context);
 	RegisterLiveContext(context);
 	RegisterQueryReads(context);
 	RegisterInvalidationObserver(context);

@@ -8,6 +8,7 @@
 #include "duckdb/parallel/meta_pipeline.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "pailfs-extension/src/commits/bridge.rs.h"
+#include "patches/failed_commits.hpp"
 #include "private_members.hpp"
 
 #include <optional>
@@ -120,6 +121,7 @@ void CommitAndRestart(ClientContext &context) {
 	auto query_number = context.transaction.GetActiveQuery();
 	context.transaction.ResetActiveQuery();
 	context.query_deadline.SetInvalid();
+	CommitTemporaryTablesLast(context);
 	std::exception_ptr failure;
 	try {
 		context.transaction.Commit();

@@ -2,6 +2,7 @@
 
 #include "common/cancellation.hpp"
 #include "common/volume_private_members.hpp"
+#include "patches/failed_commits.hpp"
 #include "replay/replay_isolation.hpp"
 #include "writer/cancelled_transactions.hpp"
 #include "writer/commit_outcome.hpp"
@@ -58,7 +59,6 @@ struct WriteScope {
 	string file_error;
 };
 
-constexpr const char *NOT_SAVED = "the transaction was not saved";
 constexpr const char *UNKNOWN_OUTCOME = "the outcome of the commit is unknown";
 
 // Returns `error`, of a commit that has been rolled back or never applied, with that outcome in its message.
@@ -72,12 +72,7 @@ ErrorData AddNotSavedOutcome(const ErrorData &error) {
 // Whether the rows of the connection's transaction are in another database, which has committed them.
 bool HasCommittedOtherDatabase(optional_ptr<MetaTransaction> meta_transaction) {
 	auto modified_database = meta_transaction ? meta_transaction->ModifiedDatabase() : nullptr;
-	if (!modified_database) {
-		return false;
-	}
-	auto &entries = GetDatabaseTransactions(*meta_transaction);
-	auto entry = entries.find(*modified_database);
-	return entry != entries.end() && entry->second.state == TransactionState::COMMITTED;
+	return modified_database && HasCommitted(*meta_transaction, *modified_database);
 }
 
 } // namespace
