@@ -1,5 +1,6 @@
 #include "adapter/process_exit.hpp"
 
+#include "common/background_references.hpp"
 #include "common/background_task.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/settings.hpp"
@@ -49,10 +50,15 @@ namespace {
 atomic<bool> is_exiting {false};
 
 // The CLI destroys its shell before `exit`, and its planner hook reads the shell for every statement of the instance.
-// A replay that StopThreads cancels runs ROLLBACK. If that fails, the connection's destructor rolls back instead.
+// A failed replay runs ROLLBACK, and ignores its error. The shell's close cancels a reader's replay before StopThreads
+// has run, so that replay, which has no other statement, always rolls back without the planner.
 struct ExitGuard : ClientContextState {
 	void QueryBegin(ClientContext &context) override {
-		if (is_exiting && gettid() != getpid() && Settings::Get<DuckDBAPISetting>(context) == "cli") {
+		auto is_replay = IsBackgroundWork();
+		if ((is_replay || (is_exiting && gettid() != getpid())) && Settings::Get<DuckDBAPISetting>(context) == "cli") {
+			if (is_replay) {
+				context.transaction.Rollback(nullptr);
+			}
 			throw InterruptException();
 		}
 	}

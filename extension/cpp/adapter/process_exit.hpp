@@ -8,7 +8,8 @@ namespace pailfs {
 // Registers the exit handlers. To be called after the statics that they must precede have been constructed.
 void StopThreadsAtExit();
 
-// In DuckDB's CLI, makes the statements of `context` fail on a background thread once the exit has begun.
+// In DuckDB's CLI, makes the statements of `context` fail on a reader's thread, and on any other background thread
+// once the exit has begun.
 void RegisterExitGuard(ClientContext &context);
 
 } // namespace pailfs

@@ -354,10 +354,7 @@ uint64_t ReplicaPool::GetMemoryLimit() const {
 }
 
 void ReplicaPool::LogWarning(rust::Str message) const {
-	// A host's log storage, such as the CLI's, can refer to state that the host destroys with its instance.
-	if (!IsBackgroundWorkAbandoned()) {
-		DUCKDB_LOG_WARNING(instance, "%s", string(message));
-	}
+	LogWarningUnlessAbandoned(instance, string(message));
 }
 
 } // namespace pailfs

@@ -1,6 +1,7 @@
 #include "common/background_references.hpp"
 
 #include "common/instance_state.hpp"
+#include "duckdb/logging/logger.hpp"
 #include "duckdb/main/client_context_state.hpp"
 
 #include <optional>
@@ -43,6 +44,10 @@ void RegisterBackgroundConnection(ClientContext &context) {
 	}
 }
 
+bool IsBackgroundWork() {
+	return thread_reference.has_value();
+}
+
 bool IsBackgroundWorkAbandoned() {
 	if (!thread_reference) {
 		return false;
@@ -50,6 +55,12 @@ bool IsBackgroundWorkAbandoned() {
 	auto &state = thread_reference->state;
 	lock_guard<mutex> guard(state.background_lock);
 	return NumericCast<idx_t>(thread_reference->instance.use_count()) == state.background_reference_count;
+}
+
+void LogWarningUnlessAbandoned(DatabaseInstance &instance, const string &message) {
+	if (!IsBackgroundWorkAbandoned()) {
+		DUCKDB_LOG_WARNING(instance, "%s", message);
+	}
 }
 
 } // namespace pailfs

@@ -13,7 +13,14 @@ void EndBackgroundWork();
 // Counts the reference of `context` for its lifetime, if a background thread has opened it.
 void RegisterBackgroundConnection(ClientContext &context);
 
+// Whether the calling thread is between BeginBackgroundWork and EndBackgroundWork.
+bool IsBackgroundWork();
+
 // Whether the calling thread does background work for an instance that its host has closed.
 bool IsBackgroundWorkAbandoned();
+
+// Logs `message` unless IsBackgroundWorkAbandoned. A host's log storage, such as the CLI's, can refer to state that the
+// host destroys with its instance.
+void LogWarningUnlessAbandoned(DatabaseInstance &instance, const string &message);
 
 } // namespace pailfs

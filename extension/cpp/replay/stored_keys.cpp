@@ -1,5 +1,6 @@
 #include "replay/stored_keys.hpp"
 
+#include "common/background_references.hpp"
 #include "common/tables.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "private_members.hpp"
@@ -145,8 +146,9 @@ void StoredKeys::RebuildIndexes(AttachedDatabase &database, const unordered_set<
 				    "a macro or type that several of its schemas have is not qualified";
 				continue;
 			}
-			DUCKDB_LOG_WARNING(database.GetDatabase(), "pailfs: index %s does not match table %s, and is built again",
-			                   entry->GetName(), table.name);
+			LogWarningUnlessAbandoned(database.GetDatabase(),
+			                          StringUtil::Format("pailfs: index %s does not match table %s, and is built again",
+			                                             entry->GetName(), table.name));
 			if (auto message = TryRebuildIndex(*entry, table.GetStorage()); !message.empty()) {
 				build_errors[entry->GetIndexOid()] = message;
 			}

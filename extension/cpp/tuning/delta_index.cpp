@@ -1,5 +1,6 @@
 #include "tuning/delta_index.hpp"
 
+#include "common/background_references.hpp"
 #include "common/undo_entries.hpp"
 #include "duckdb/execution/index/index_lock.hpp"
 #include "duckdb/execution/index/unbound_index.hpp"
@@ -192,8 +193,9 @@ void AttachDeltas(DataTableInfo &table, const std::function<void()> &bind_indexe
 			AttachDelta(*entry, std::move(stored_info));
 			continue;
 		}
-		DUCKDB_LOG_WARNING(table.GetDB().GetDatabase(), "pailfs: index %s cannot be bound, so queries do not use it",
-		                   entry->GetName());
+		LogWarningUnlessAbandoned(
+		    table.GetDB().GetDatabase(),
+		    StringUtil::Format("pailfs: index %s cannot be bound, so queries do not use it", entry->GetName()));
 		table.GetIndexes().RemoveIndex(entry->GetIndexOid());
 	}
 }
