@@ -15,3 +15,5 @@
 **Cost.** A volume whose prefix has such a parameter must be moved.
 
 **Test.** `rejects_a_credential_without_quoting_it` in `crates/pailfs-url`, `test_credential_in_a_url_is_refused_before_a_daemon_starts` and `test_credential_in_a_url_is_no_argument_of_a_command`.
+
+The expected failure of the limit is in `tests/known_issues/test_credentials.py`.

@@ -15,3 +15,5 @@ The absent `x.tmp` was not recognized as a part of the mount, so the export crea
 **What stays.** The file takes space until it is deleted on a writer mount. Until then, earlier releases need `database`, and the volume can be exported only to a directory. Both errors name the file.
 
 **Test.** `test_file_of_a_killed_export_into_a_mount_is_no_database` and `test_export_into_a_spill_directory_is_refused`.
+
+The expected failure of the remaining file is in `tests/known_issues/test_killed_exports.py`.
