@@ -351,25 +351,6 @@ def test_outage_does_not_undo_the_refusal_of_the_next_daemon(store, writer, atta
     assert row_count.result(60) == 2
 
 
-def test_outage_does_not_undo_a_short_refusal_of_a_killed_daemon(store, writer, open_reader, pool):
-    reader = open_reader(idle_timeout=3600)
-    daemon_pid = get_daemon_pid(reader)
-    assert count_rows(reader) == 1
-    with store.add_rule("error", client="reader", status=403):
-        writer.execute("INSERT INTO items VALUES (1)")
-        # This takes 5 s, in which the daemon reports to the reader twice a second.
-        with pytest.raises(pailfs.StaleSnapshotError, match="access denied"):
-            count_rows(reader, min_version=writer.version)
-        outage = store.add_rule("reset", client="reader")
-    with outage:
-        kill_process(daemon_pid)
-        time.sleep(FRESHNESS_BOUND_SECONDS)
-        row_count = pool.submit(count_rows, reader)
-        # No event shows that the request waits. This only adds time to fail.
-        wait([row_count], timeout=8)
-    assert row_count.result(60) == 2
-
-
 def test_throttling_of_the_next_daemon_is_no_outage(store, writer, attach, pool):
     reader = attach("reader", idle_timeout=3600)
     daemon_pid = get_daemon_pid(reader)

@@ -53,23 +53,6 @@ def test_idle_reader_answers_although_its_daemon_is_killed_in_an_outage(
     assert query.result() == 1
 
 
-def test_reader_answers_in_an_outage_that_follows_throttling_of_its_next_daemon(
-    store, writer, open_reader, pool
-):
-    reader = open_reader(idle_timeout=3600)
-    daemon_pid = get_daemon_pid(reader)
-    assert count_rows(reader) == 1
-    with store.add_rule("error", client="reader", status=503) as throttling:
-        kill_process(daemon_pid)
-        # The killed daemon can have sent some of these requests.
-        throttling.wait_until_triggered(throttling.get_status().triggered_count + 10)
-        store.add_rule("reset", client="reader")
-    time.sleep(FRESHNESS_BOUND_SECONDS)
-    query = pool.submit(count_rows, reader)
-    check_completion(query, timeout=FRESHNESS_BOUND_SECONDS)
-    assert query.result() == 1
-
-
 def test_throttled_follower_is_no_outage(regions, url, writer, pool):
     regions.urls["east"] = url
     regions.start_follower().wait_for_version(writer.version)

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use crate::connection::Connection;
-use crate::opening::{Access, DaemonRequest, OpenReply, VolumeRequest};
+use crate::opening::{Access, DaemonRequest, OpenProgress, OpenReply, VolumeRequest};
 use crate::protocol::Request;
 use crate::{DaemonAddress, Error, ErrorKind, Result};
 
@@ -14,15 +14,6 @@ const SHARING_TIMEOUT: Duration = Duration::from_secs(10);
 const END_SESSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the wait for a daemon that writes its queued cache entries to a stalled disk.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-
-thread_local! {
-    static OPEN_OUTAGE_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
-}
-
-/// Returns the last [`OpenReply::Outage`] that this thread has received since the previous call.
-pub fn take_open_outage_time() -> Option<Duration> {
-    OPEN_OUTAGE_TIME.take()
-}
 
 fn limit_wait(timeout: Duration) -> impl Fn(Duration) -> Result<()> {
     move |blocked_for| {
@@ -47,35 +38,42 @@ pub fn check_daemon(address: &DaemonAddress) -> Result<bool> {
         .call_daemon(&request, &limit_wait(SHARING_TIMEOUT))
 }
 
+/// Returns the first reply on `connection` that is not [`OpenReply::Pending`].
+pub(crate) fn receive_open_reply(
+    connection: &Connection,
+    check_wait: &dyn Fn(Duration) -> Result<()>,
+    record_progress: &dyn Fn(OpenProgress),
+) -> Result<OpenReply> {
+    loop {
+        match connection.receive_reply(&mut [], check_wait)?? {
+            OpenReply::Pending(progress) => record_progress(progress),
+            reply => return Ok(reply),
+        }
+    }
+}
+
 /// Returns the address of the open volume, or `None` if the client must use another daemon.
 pub(crate) fn open_volume(
     connection: &Connection,
     token: String,
     request: VolumeRequest,
     check_wait: &dyn Fn(Duration) -> Result<()>,
+    record_progress: &dyn Fn(OpenProgress),
 ) -> Result<Option<DaemonAddress>> {
     let (is_shared, is_paused) = (request.access != Access::Starter, Cell::new(false));
     let started_at = Instant::now();
-    OPEN_OUTAGE_TIME.set(None);
     let check_reply_wait = |blocked_for| {
         check_wait(started_at.elapsed())?;
         let result = if is_shared { limit_wait(SHARING_TIMEOUT)(blocked_for) } else { Ok(()) };
         result.inspect_err(|_| is_paused.set(true))
     };
     let request = DaemonRequest { token, volume: Some(request) };
-    let mut reply = connection.call_daemon(&request, &check_reply_wait);
-    loop {
-        match reply {
-            Ok(progress @ (OpenReply::Pending | OpenReply::Outage(_))) => {
-                if let OpenReply::Outage(failed_request_time) = progress {
-                    OPEN_OUTAGE_TIME.set(Some(failed_request_time));
-                }
-                reply = connection.receive_reply(&mut [], &check_reply_wait).flatten();
-            }
-            Ok(OpenReply::Opened(address)) => return Ok(Some(address)),
-            Err(error) if !is_paused.get() => return Err(error),
-            Ok(OpenReply::Refused) | Err(_) => return Ok(None),
-        }
+    let reply = (connection.send_request(&request, &[], &check_reply_wait))
+        .and_then(|()| receive_open_reply(connection, &check_reply_wait, record_progress));
+    match reply {
+        Ok(OpenReply::Opened(address)) => Ok(Some(address)),
+        Err(error) if !is_paused.get() => Err(error),
+        _ => Ok(None),
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! That command resolves the store's configuration as this process would, and decides whether a
 //! running daemon may be shared. Its standard input is a socket, on which it sends one frame: a
-//! `Result<ElectedDaemon>`. A new daemon keeps running for this client until that socket is closed.
+//! `Result<ElectedDaemon>`. In a restart, progress messages precede it. A new daemon keeps running for
+//! this client until that socket is closed.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -13,16 +14,18 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
-use crate::daemon_requests::open_volume;
+use crate::daemon_requests::{open_volume, receive_open_reply};
 use crate::embedded_binary::MemoryExecutable;
 use crate::known_daemons::connect_or_elect;
-use crate::opening::{ElectedDaemon, FIRST_NAME_ARGUMENT, VolumeRequest, WRITER_GROUP_ARGUMENT};
+use crate::opening::{
+    ElectedDaemon, FIRST_NAME_ARGUMENT, OpenProgress, VolumeRequest, WRITER_GROUP_ARGUMENT,
+};
 use crate::pinned_binary::Binary;
 use crate::protocol::{RESTART_ARGUMENT, SnapshotSource, TOKEN_VARIABLE, get_socket_name_prefix};
 use crate::reaper::reap_if_adopted;
@@ -133,7 +136,7 @@ pub struct DaemonCommand {
 impl DaemonCommand {
     /// Returns a session with a daemon for this command, and starts one if there is none.
     pub fn open_session(&self, check_interrupt: InterruptCheck) -> Result<Arc<Session>> {
-        self.clone().connect_session(None, check_interrupt, &check_interrupt)
+        self.clone().connect_session(None, check_interrupt, &check_interrupt, &drop)
     }
 
     /// Like [`Self::open_session`], after the daemon has exited. The next one waits through faults
@@ -144,11 +147,12 @@ impl DaemonCommand {
         stored_snapshot: Option<&Snapshot>,
         check_interrupt: InterruptCheck,
         check_wait: &dyn Fn(Duration) -> Result<()>,
+        record_progress: &dyn Fn(OpenProgress),
     ) -> Result<Arc<Session>> {
         let stored_source = stored_snapshot.map(Snapshot::get_source).transpose()?;
         let mut command = self.clone();
         command.arguments.push(RESTART_ARGUMENT.into());
-        command.connect_session(stored_source, check_interrupt, check_wait)
+        command.connect_session(stored_source, check_interrupt, check_wait, record_progress)
     }
 
     fn connect_session(
@@ -156,6 +160,7 @@ impl DaemonCommand {
         stored_source: Option<SnapshotSource>,
         check_interrupt: InterruptCheck,
         check_wait: &dyn Fn(Duration) -> Result<()>,
+        record_progress: &dyn Fn(OpenProgress),
     ) -> Result<Arc<Session>> {
         if let Some(name) = self.socket.clone() {
             let token = self.environment.get(&OsString::from(TOKEN_VARIABLE));
@@ -181,6 +186,7 @@ impl DaemonCommand {
                 source,
                 check_interrupt,
                 check_wait,
+                record_progress,
             ) {
                 Err(Error { kind: ErrorKind::Disconnected, .. })
                     if attempt_count < MAX_START_ATTEMPTS =>
@@ -203,27 +209,28 @@ impl DaemonCommand {
         stored_source: Option<SnapshotSource>,
         check_interrupt: InterruptCheck,
         check_wait: &dyn Fn(Duration) -> Result<()>,
+        record_progress: &dyn Fn(OpenProgress),
     ) -> Result<Arc<Session>> {
         let mut launch = None;
         let (daemon, connection) =
             connect_or_elect(self, *first_name_index, is_retry, check_wait, || {
                 let binary = Binary::find(self);
                 let (daemon, connection) =
-                    self.elect_daemon(&binary, *first_name_index, check_wait)?;
+                    self.elect_daemon(&binary, *first_name_index, check_wait, record_progress)?;
                 launch = Some((binary, connection));
                 Ok(daemon)
             })?;
         let arguments = self.list_arguments();
         let request = VolumeRequest { arguments, access: daemon.access, stored_source };
-        let session = open_volume(&connection, daemon.address.token, request, check_wait).and_then(
-            |address| {
-                let address = address.ok_or_else(|| {
-                    *first_name_index = daemon.name_index.saturating_add(1);
-                    Error::new(ErrorKind::Disconnected, "the daemon has refused this client")
-                })?;
-                Session::connect(&address, check_interrupt)
-            },
-        );
+        let address =
+            open_volume(&connection, daemon.address.token, request, check_wait, record_progress);
+        let session = address.and_then(|address| {
+            let address = address.ok_or_else(|| {
+                *first_name_index = daemon.name_index.saturating_add(1);
+                Error::new(ErrorKind::Disconnected, "the daemon has refused this client")
+            })?;
+            Session::connect(&address, check_interrupt)
+        });
         connection.shut_down();
         if let Some((binary, _)) = launch.filter(|_| session.is_ok()) {
             binary.pin_file();
@@ -251,6 +258,7 @@ impl DaemonCommand {
         binary: &Binary,
         first_name_index: u8,
         check_wait: &dyn Fn(Duration) -> Result<()>,
+        record_progress: &dyn Fn(OpenProgress),
     ) -> Result<(ElectedDaemon, Connection)> {
         let (connection, mut child) =
             self.spawn_serve(binary, first_name_index).map_err(|error| {
@@ -272,7 +280,15 @@ impl DaemonCommand {
         // ignores SIGCHLD gets no exit status, which the reply makes unnecessary.
         drop(child.wait());
         child.stdout.take().into_iter().for_each(reap_if_adopted);
-        match connection.receive_reply(&mut [], check_wait) {
+        let started_at = Instant::now();
+        let check_wait = |_| check_wait(started_at.elapsed());
+        let receive_reply = || {
+            if self.arguments.contains(&RESTART_ARGUMENT.into()) {
+                receive_open_reply(&connection, &check_wait, record_progress)?;
+            }
+            connection.receive_reply(&mut [], &check_wait)
+        };
+        match receive_reply() {
             Err(error) if error.kind == ErrorKind::Disconnected => {
                 // An invalid argument, a panic or a signal has ended the command without a reply.
                 let output = child.stderr.take().and_then(|pipe| io::read_to_string(pipe).ok());

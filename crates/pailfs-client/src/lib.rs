@@ -24,7 +24,7 @@ mod writable_file;
 mod writer_group;
 
 pub use connection::InterruptCheck;
-pub use daemon_requests::{check_daemon, request_status, take_open_outage_time};
+pub use daemon_requests::{check_daemon, request_status};
 pub use embedded_binary::{get_default_binary, register_embedded_binary};
 pub use error::{Error, ErrorKind, Result};
 pub use if_active::IfActive;

@@ -20,7 +20,7 @@ pub const WRITER_GROUP_ARGUMENT: &str = "--writer-group";
 /// How often a daemon sends [`OpenReply::Pending`].
 pub const PENDING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The reply of `pailfs serve`.
+/// The reply of `pailfs serve`. In a restart, it follows [`OpenReply::Elected`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ElectedDaemon {
     /// Accepts [`DaemonRequest`].
@@ -102,12 +102,34 @@ pub struct VolumeRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum OpenReply {
     /// Another reply follows. It shows that the daemon is not paused.
-    Pending,
+    Pending(OpenProgress),
     /// The volume's socket. It waits for a session until this connection ends.
     Opened(DaemonAddress),
     /// The client must use another daemon, as when the store refuses this one's keys.
     Refused,
-    /// Like `Pending`, while the store has an outage. A request that was sent at this [`crate::read_clock`] time
-    /// has failed.
-    Outage(Duration),
+    /// Ends the progress messages of `pailfs serve`.
+    Elected,
+}
+
+/// What a reader's restart has learned about the store. All times are [`crate::read_clock`] values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenProgress {
+    /// Whether the store has denied a read, or the open has failed permanently.
+    pub is_refused: bool,
+    /// The store's last known reply.
+    pub replied_at: Duration,
+    /// The last probe that has failed.
+    pub failed_probe: Option<FailedProbe>,
+}
+
+/// A request of a restarted daemon that is evidence of an outage.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedProbe {
+    /// When it was sent.
+    pub sent_at: Duration,
+    /// When it has failed.
+    pub failed_at: Duration,
+    /// It is part of an outage if an earlier one has lasted until this time. Zero if the failures of this
+    /// open alone are an outage.
+    pub min_outage_time: Duration,
 }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -41,6 +42,8 @@ pub struct Session {
     /// Owns the session, and carries a pending [`Request::WaitForFailure`].
     control: Connection,
     failure_reception: Mutex<()>,
+    /// The last value that the daemon has sent on `control`.
+    is_access_denied: AtomicBool,
     pool: ConnectionPool,
     pending_writes: PendingWrites,
     /// Once set, every call fails with it.
@@ -75,6 +78,7 @@ impl Session {
             process_id: std::process::id(),
             control,
             failure_reception: Mutex::default(),
+            is_access_denied: AtomicBool::new(false),
             pool: ConnectionPool::new(),
             pending_writes: PendingWrites::default(),
             failure: OnceLock::new(),
@@ -101,12 +105,19 @@ impl Session {
         }
         if self.failure.get().is_none() && self.control.is_readable() {
             let _guard = self.failure_reception.lock();
-            if self.failure.get().is_none() {
-                let reply = self.control.receive_reply::<()>(&mut [], &|_| Ok(()));
-                reply.flatten().map_err(|error| self.record_failure(error))?;
+            while self.failure.get().is_none() && self.control.is_readable() {
+                let reply = self.control.receive_reply(&mut [], &|_| Ok(()));
+                let is_denied = reply.flatten().map_err(|error| self.record_failure(error))?;
+                self.is_access_denied.store(is_denied, SeqCst);
             }
         }
         self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Whether the store has denied a reader daemon's poll, and has answered no read since. Once the
+    /// session has failed, this is the daemon's last state, even if this process was paused until then.
+    pub fn is_access_denied(&self) -> bool {
+        self.is_access_denied.load(SeqCst)
     }
 
     /// Ends the session, unless it has ended. Returns its first failure, which all later calls

@@ -13,7 +13,7 @@ use pailfs_client::protocol::{
     decode_message, encode_frame,
 };
 use pailfs_engine::detect_miss;
-use pailfs_vfs::Client;
+use pailfs_vfs::{Client, Role};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use serde::Serialize;
@@ -165,17 +165,36 @@ impl Connection {
                 }));
                 receiver.await.map_err(io::Error::other)?
             } else {
+                let reports_denials = matches!(request, Request::WaitForFailure)
+                    && matches!(server.get_role(), Some(Role::Reader(_)));
                 tokio::select! {
                     biased;
                     reply = run_request(server, session, request, payload) => reply,
-                    // A client sends nothing before the reply, so this is the end of the stream.
-                    _ = self.0.fill_buf() => return Ok(()),
+                    result = self.wait_for_end(server, reports_denials) => return result,
                 }
             };
             if server.get_platform().has_ended() {
                 return Ok(());
             }
             self.send_reply(reply).await?;
+        }
+    }
+
+    /// Returns at the end of the stream, since a client sends nothing before its reply. With `reports_denials`,
+    /// sends each change of the store's denial of polls. A client can read those after this process's death.
+    async fn wait_for_end(&mut self, server: &Server, reports_denials: bool) -> io::Result<()> {
+        if !reports_denials {
+            return self.0.fill_buf().await.map(drop);
+        }
+        let mut denials = server.config.volume.get_store().subscribe_to_denials();
+        let mut is_denied = false;
+        loop {
+            tokio::select! {
+                result = self.0.fill_buf() => return result.map(drop),
+                true = async { denials.wait_for(|new| new.is_poll_denied != is_denied).await.is_ok() } => {}
+            }
+            is_denied = !is_denied;
+            self.send_reply(Ok(is_denied).into()).await?;
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::outage::OutageDetector;
@@ -39,6 +40,15 @@ pub struct StoreMetrics {
     pub uploaded_bytes: u64,
 }
 
+/// Whether the store has denied this process's access.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct AccessDenials {
+    /// Whether it has denied a poll, and has answered no read since.
+    pub is_poll_denied: bool,
+    /// Whether it has ever denied a read. That can also mean that a key does not exist.
+    pub was_read_denied: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Health(Mutex<State>);
 
@@ -57,6 +67,7 @@ struct State {
     /// The refusal of a poll, until the store answers a read. Only a denial of access outlasts a read
     /// that fails: a proxy can refuse a request while it shuts down.
     poll_refusal: Option<StoreError>,
+    denials: watch::Sender<AccessDenials>,
     last_error: Option<StoreError>,
     /// The moving averages of reads and of writes.
     latencies: [Option<Duration>; 2],
@@ -65,6 +76,18 @@ struct State {
     last_write_error: Option<StoreError>,
     has_lacked_space: bool,
     retrying_writes: Vec<Weak<RetryingWrite>>,
+}
+
+impl State {
+    fn publish_denials(&self, read_error: Option<&StoreError>) {
+        self.denials.send_if_modified(|denials| {
+            let previous = *denials;
+            denials.is_poll_denied =
+                self.poll_refusal.as_ref().is_some_and(StoreError::is_access_denied);
+            denials.was_read_denied |= read_error.is_some_and(StoreError::is_access_denied);
+            *denials != previous
+        });
+    }
 }
 
 /// A write call that has failed and is still retrying.
@@ -78,6 +101,11 @@ impl Store {
     /// Whether the store has ever refused a write of this process for lack of space.
     pub fn has_lacked_space(&self) -> bool {
         self.executor.health.0.lock().has_lacked_space
+    }
+
+    /// Returns a receiver of each change of the denials.
+    pub fn subscribe_to_denials(&self) -> watch::Receiver<AccessDenials> {
+        self.executor.health.0.lock().denials.subscribe()
     }
 }
 
@@ -113,6 +141,7 @@ impl Health {
             if state.last_error.is_none() || is_unreachable && !is_revoked {
                 state.poll_refusal = None;
             }
+            state.publish_denials(error);
         }
         state.outage.record_outcome(error, interval.clone());
         if error.and_then(StoreError::get_failure_kind) == Some(FailureKind::LocalResources) {
@@ -157,10 +186,12 @@ impl Health {
     }
 
     pub fn record_poll_refusal(&self, error: &StoreError) {
-        let refusal = &mut self.0.lock().poll_refusal;
+        let mut state = self.0.lock();
+        let refusal = &mut state.poll_refusal;
         if error.is_access_denied() || !refusal.as_ref().is_some_and(StoreError::is_access_denied) {
             *refusal = Some(error.clone());
         }
+        state.publish_denials(Some(error));
     }
 
     pub fn find_poll_refusal(&self) -> Option<StoreError> {

@@ -19,6 +19,8 @@ use crate::{Condition, ETag, Object, Result, RetryPolicy, Store, StoreError};
 
 /// Holds short-lived objects only. One that outlives its process can be deleted.
 pub const PROBE_PREFIX: &str = "probes/";
+/// Nothing writes this key, so nothing blocks a read of it.
+pub const UNWRITTEN_KEY: &str = "probes/reachability";
 
 /// The number of races for each of the two conditions.
 const RACE_COUNT: usize = 3;

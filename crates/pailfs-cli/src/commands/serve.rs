@@ -11,12 +11,12 @@ use std::path::absolute;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Command, FromArgMatches};
-use pailfs_client::opening::{Access, ElectedDaemon, FIRST_NAME_ARGUMENT, FileDigest};
+use pailfs_client::opening::{Access, ElectedDaemon, FIRST_NAME_ARGUMENT, FileDigest, OpenReply};
 use pailfs_client::protocol::{RESTART_ARGUMENT, STANDBY_ARGUMENT, encode_frame};
 use pailfs_engine::{Options, VersionSelector};
-use pailfs_socket::ABANDONED_OPEN_TIMEOUT;
+use pailfs_socket::{ABANDONED_OPEN_TIMEOUT, OpeningClient};
 use pailfs_store::{VolumeUrl, list_configuration_files};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixListener;
@@ -24,7 +24,7 @@ use tokio::net::UnixListener;
 use super::daemon_arguments::{DaemonArguments, parse_age};
 use crate::connection::{create_volume, parse_url};
 use crate::election::{Election, elect_daemon, list_shared_addresses};
-use crate::serving::{Daemon, convert_open_error, read_stored_volume};
+use crate::serving::{Daemon, OutageProbe, convert_open_error, read_stored_volume};
 use crate::start_mode::StartMode;
 
 /// The starts of the arguments in which the volumes of one daemon can differ.
@@ -115,16 +115,34 @@ impl Arguments {
 pub async fn run_serve(arguments: Arguments) -> Result<()> {
     let mut client = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     client.set_nonblocking(true)?;
-    let (reply, daemon) = match find_or_start_daemon(&arguments, &client).await {
+    let probe = OutageProbe::new(&arguments);
+    let election = Box::pin(find_or_start_daemon(&arguments, &client, &probe));
+    let result = match arguments.restart {
+        true => run_with_progress(&client, &probe, election).await?,
+        false => election.await,
+    };
+    let (reply, daemon) = match result {
         Ok((elected, daemon)) => (Ok(elected), daemon),
         Err(error) => (Err(convert_open_error(&error, &arguments)), None),
     };
-    // The socket's buffer is empty, and a failure shows as the end of the stream.
+    // The socket's buffer has space, and a failure shows as the end of the stream.
     drop(client.write_all(&encode_frame(&reply, 0)));
     if let Some((daemon, listener)) = daemon {
         daemon.serve_clients(listener, wait_for_exit(&client)).await;
     }
     Ok(())
+}
+
+/// Runs `election`, whose proof of access waits through an outage, and sends `client` the results of `probe`.
+async fn run_with_progress<T>(
+    client: &UnixStream,
+    probe: &OutageProbe,
+    election: impl Future<Output = T>,
+) -> Result<T> {
+    let mut client = OpeningClient::from_starter(client.try_clone()?.try_into()?)?;
+    let output = client.run_operation(election, probe.subscribe_to_progress()).await;
+    client.send_reply(Ok(OpenReply::Elected)).await;
+    output.context("the client has exited")
 }
 
 /// Returns once `client` needs this process no longer, or has been interrupted or killed.
@@ -154,6 +172,7 @@ async fn run_for_client<T>(
 async fn find_or_start_daemon(
     arguments: &Arguments,
     client: &UnixStream,
+    probe: &OutageProbe,
 ) -> Result<(ElectedDaemon, Option<(Arc<Daemon>, UnixListener)>)> {
     let mode = arguments.get_start_mode();
     let (url, mut options) = (parse_url(&arguments.url)?, arguments.daemon.build_options()?);
@@ -174,7 +193,7 @@ async fn find_or_start_daemon(
     addresses.retain(|(index, _)| *index >= arguments.first_name_index);
     let prove_access = async || {
         let volume = create_volume(backend.clone(), options.clone(), None);
-        read_stored_volume(&volume, &url, arguments).await
+        probe.run_open(&volume, Box::pin(read_stored_volume(&volume, &url, arguments))).await
     };
     let (name_index, address, election) =
         run_for_client(client, elect_daemon(addresses, prove_access)).await?;

@@ -81,9 +81,7 @@ pub async fn read_stored_volume(
 fn parse_request(request: VolumeRequest) -> Result<OpenPlan> {
     let VolumeRequest { arguments, access, stored_source } = request;
     let arguments = Arguments::parse_request(arguments)?;
-    let is_reader_restart =
-        arguments.get_start_mode() == StartMode::Restart && !arguments.daemon.writer;
-    let outage_probe = OutageProbe::new(is_reader_restart);
+    let outage_probe = OutageProbe::new(&arguments);
     Ok(OpenPlan { url: parse_url(&arguments.url)?, arguments, access, stored_source, outage_probe })
 }
 
@@ -100,7 +98,7 @@ impl Daemon {
             }
         };
         let Some(admission) = client
-            .run_operation(self.admit_client(&plan), || plan.outage_probe.find_outage())
+            .run_operation(self.admit_client(&plan), plan.outage_probe.subscribe_to_progress())
             .await
         else {
             return;
@@ -156,19 +154,25 @@ impl Daemon {
         entry: &Arc<VolumeEntry>,
         plan: &OpenPlan,
     ) -> Result<Option<OpenReply>> {
-        let stored_volume = match plan.access {
-            Access::Proven(stored_volume) => stored_volume,
-            Access::Starter | Access::SameKeys => {
-                let connection = self.connection.connect_volume(&plan.url);
-                let volume = create_volume(connection, self.options.clone(), None);
-                let read = read_stored_volume(&volume, &plan.url, &plan.arguments);
-                plan.outage_probe.run_open(&volume, read).await?
-            }
+        let connection = self.connection.connect_volume(&plan.url);
+        let volume = create_volume(connection, self.options.clone(), None);
+        let wait_for_open = async {
+            let stored_volume = match plan.access {
+                Access::Proven(stored_volume) => stored_volume,
+                Access::Starter | Access::SameKeys => {
+                    read_stored_volume(&volume, &plan.url, &plan.arguments).await?
+                }
+            };
+            Ok(tokio::select! {
+                biased;
+                _ = entry.removal.wait() => None,
+                opened = entry.opened.wait() => Some((stored_volume, opened)),
+            })
         };
-        let opened = tokio::select! {
-            biased;
-            _ = entry.removal.wait() => return Ok(None),
-            opened = entry.opened.wait() => opened,
+        let Some((stored_volume, opened)) =
+            plan.outage_probe.run_open(&volume, Box::pin(wait_for_open)).await?
+        else {
+            return Ok(None);
         };
         if !opened.server.is_accepting_sessions() {
             entry.removal.wait().await;

@@ -26,6 +26,7 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 pub use self::admission::{convert_open_error, read_stored_volume};
+pub use self::outage_probe::OutageProbe;
 use self::volume_table::VolumeTable;
 use crate::commands::serve::Arguments;
 use crate::local_resources::LocalResources;

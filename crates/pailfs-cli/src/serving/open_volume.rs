@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures::FutureExt;
 use pailfs_client::opening::{Access, OpenReply};
 use pailfs_client::{DaemonAddress, Error, ErrorKind};
 use pailfs_engine::{Platform, Volume};
@@ -47,33 +48,36 @@ impl Daemon {
     ) {
         let (url, plan) = (plan.url.to_string(), Arc::new(plan));
         let tasks = Arc::new(TaskGroup::new(tracing::error_span!("volume", url)));
-        let open = tasks.run_task(Box::pin(self.open_for_client(&tasks, &entry, &plan)));
+        let open = tasks.run_task(self.open_for_client(&tasks, &entry, &plan).boxed());
         let mut open_role = None;
-        let failure =
-            match client.run_operation(open, || plan.outage_probe.find_outage()).await.flatten() {
-                Some(Ok(Some(ServedVolume { server, shared_cache, listener }))) => {
-                    let address = entry.opened.wait().await.address.clone();
-                    client.send_reply(Ok(OpenReply::Opened(address))).await;
-                    tasks.run_task(self.serve_sessions(&server, listener, client)).await;
-                    open_role = Some((server, shared_cache));
-                    None
-                }
-                Some(Ok(None)) => Some((client, Ok(OpenReply::Refused))),
-                Some(Err(error)) => {
-                    Some((client, Err(convert_open_error(&error, &plan.arguments))))
-                }
-                None => {
-                    let error =
-                        anyhow!("the open of {url} has crashed; the daemon's log has the cause");
-                    Some((client, Err(convert_open_error(&error, &plan.arguments))))
-                }
-            };
+        let failure = match client
+            .run_operation(open, plan.outage_probe.subscribe_to_progress())
+            .await
+            .flatten()
+        {
+            Some(Ok(Some(ServedVolume { server, shared_cache, listener }))) => {
+                let address = entry.opened.wait().await.address.clone();
+                client.send_reply(Ok(OpenReply::Opened(address))).await;
+                tasks.run_task(self.serve_sessions(&server, listener, client)).await;
+                open_role = Some((server, shared_cache));
+                None
+            }
+            Some(Ok(None)) => Some((client, Ok(OpenReply::Refused))),
+            Some(Err(error)) => Some((client, Err(convert_open_error(&error, &plan.arguments)))),
+            None => {
+                let error =
+                    anyhow!("the open of {url} has crashed; the daemon's log has the cause");
+                Some((client, Err(convert_open_error(&error, &plan.arguments))))
+            }
+        };
         let is_last = self.volumes.remove_volume(&entry);
         if let Some((mut client, reply)) = failure {
             client.send_reply(reply).await;
         }
         if let Some((server, shared_cache)) = open_role {
-            tasks.run_task(self.close_volume(&server, shared_cache.as_deref(), is_last)).await;
+            tasks
+                .run_task(self.close_volume(&server, shared_cache.as_deref(), is_last).boxed())
+                .await;
         }
         if tasks.has_ended() {
             tracing::error!(url, "closed the volume after a panic; its clients are disconnected");

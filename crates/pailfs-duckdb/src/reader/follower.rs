@@ -315,7 +315,8 @@ impl Follower {
                     match self.poll_daemon(&mut state, requirements, bound, arrived_at) {
                         Err(error)
                             if error.kind == ErrorKind::StaleSnapshot
-                                && self.source.has_restart_outage_since(arrived_at) =>
+                                && self.source.has_restart_outage_since(arrived_at)
+                                && !self.source.is_refused() =>
                         {
                             let replica = state.find_replica_for_restart(requirements, arrived_at);
                             return replica.map(|replica| self.pin_replica(replica)).ok_or(error);

@@ -64,7 +64,6 @@ pub(super) struct FreshnessLog {
     confirmations: BTreeMap<u64, Duration>,
     last_report_at: Duration,
     is_unreachable: bool,
-    is_refused: bool,
     failure_duration: Duration,
     /// The last report for which [`Self::is_store_failing`] was true.
     failure_reported_at: Option<Duration>,
@@ -104,7 +103,6 @@ impl FreshnessLog {
             self.latest_version = freshness.version;
             self.first_version = freshness.first_version;
             self.is_unreachable = !freshness.is_reachable;
-            self.is_refused = freshness.is_refused;
             self.failure_duration = freshness.failure_duration;
             if self.is_store_failing(*measured_at) {
                 self.failure_reported_at = Some(*measured_at);
@@ -175,16 +173,14 @@ impl FreshnessLog {
     }
 
     /// Whether `version` may serve a request that arrived at `arrived_at`, if a starting daemon reports an outage.
-    /// The last daemon's polls must have been succeeding or unanswered: an outage must not undo a refusal.
+    /// No version may after [`Self::revoke_reports`].
     pub fn accepts_version_in_restart(
         &self,
         version: u64,
         requirements: Requirements,
         arrived_at: Duration,
     ) -> bool {
-        let last_staleness = self.get_staleness(self.latest_version, self.last_report_at);
-        !self.is_refused
-            && (self.is_unreachable || last_staleness <= FRESHNESS_BOUND)
+        !self.confirmations.is_empty()
             && version >= self.find_required_version(requirements.min_version)
             && !self.needs_version_check(requirements.min_version, version)
             && self.get_staleness(version, arrived_at) <= requirements.max_staleness

@@ -34,6 +34,7 @@ mod replica_limit;
 mod replica_set;
 mod report;
 mod resident_blocks;
+mod restart_log;
 mod source;
 #[cfg(test)]
 mod tests;

@@ -7,19 +7,18 @@ use std::time::Duration;
 use pailfs_client::protocol::{Freshness, Request, SnapshotInfo};
 use pailfs_client::{
     DaemonCommand, DaemonRole, Error, ErrorKind, FreshnessReport, InterruptCheck, Result, Session,
-    Snapshot, take_open_outage_time,
+    Snapshot,
 };
 use parking_lot::Mutex;
 
 use super::clock::read_clock;
 use super::follower::CHECK_INTERVAL;
+use super::restart_log::RestartLog;
 
 /// For a call whose daemon exits before it answers.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// How long the status waits for the next daemon. Requests wait as for the store.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
-/// An outage has lasted until an open's failure if its last failed probe was sent this recently.
-const MAX_OUTAGE_REPORT_AGE: Duration = Duration::from_secs(30);
 /// A request with `max_staleness` fails once the next daemon has been starting for this long. A
 /// running one detects a silent outage no sooner.
 const STRICT_RESTART_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,10 +40,7 @@ pub(super) struct Source {
     reconnection: Mutex<Option<(Duration, Error)>>,
     /// When the running start of a daemon has begun.
     restart_began_at: Mutex<Option<Duration>>,
-    /// A request that a starting daemon has sent at this time has failed, in an outage.
-    restart_outage_at: Mutex<Option<Duration>>,
-    /// Whether an open has failed outside an outage since the last session began. An outage must not undo a refusal.
-    may_be_refused: AtomicBool,
+    restart_log: Mutex<RestartLog>,
     /// The first volume id and version that a daemon reported.
     first_state: OnceLock<(u64, u64)>,
     /// The highest version that a daemon has reported, and its series.
@@ -61,8 +57,7 @@ impl Source {
             check_interrupt,
             reconnection: Mutex::default(),
             restart_began_at: Mutex::default(),
-            restart_outage_at: Mutex::default(),
-            may_be_refused: AtomicBool::new(false),
+            restart_log: Mutex::default(),
             first_state: OnceLock::new(),
             newest_version: Mutex::default(),
             snapshots: Mutex::default(),
@@ -137,7 +132,12 @@ impl Source {
 
     /// Whether a starting daemon has reported an outage, in which a request that it sent after `time` has failed.
     pub fn has_restart_outage_since(&self, time: Duration) -> bool {
-        !self.may_be_refused.load(SeqCst) && *self.restart_outage_at.lock() >= Some(time)
+        self.restart_log.lock().has_outage_since(time)
+    }
+
+    /// Whether the store has denied the last session's daemon, or has refused a later one.
+    pub fn is_refused(&self) -> bool {
+        self.get_session().is_access_denied() || self.restart_log.lock().is_refused
     }
 
     fn request_freshness_with_timeout(
@@ -164,7 +164,12 @@ impl Source {
                 return Err(Error::create_detach_error());
             }
             if arrived_at.is_some_and(|time| self.has_restart_outage_since(time)) {
-                let message = "the daemon has exited, and the bucket is unreachable";
+                let message = match self.is_refused() {
+                    true => {
+                        "the daemon has exited, and the bucket is unreachable after a refusal (such as access denied)"
+                    }
+                    false => "the daemon has exited, and the bucket is unreachable",
+                };
                 return Err(Error::new(ErrorKind::StaleSnapshot, message));
             }
             if waited > timeout {
@@ -189,26 +194,15 @@ impl Source {
                 return Err(error.clone());
             }
             *self.restart_began_at.lock() = Some(read_clock());
-            let result = self.open_next_session(&|waited| {
-                if let Some(time) = take_open_outage_time() {
-                    *self.restart_outage_at.lock() = Some(time);
-                }
-                check_wait(waited)
-            });
+            let result = self.open_next_session(&check_wait);
             *self.restart_began_at.lock() = None;
             let session = result.inspect_err(|error| {
-                let min_outage_time = read_clock().saturating_sub(MAX_OUTAGE_REPORT_AGE);
-                if error.kind == ErrorKind::DaemonFailed
-                    && !self.has_restart_outage_since(min_outage_time)
-                {
-                    self.may_be_refused.store(true, SeqCst);
-                }
                 if check_wait(Duration::ZERO).is_ok() && error.kind != ErrorKind::Interrupted {
                     *last_failure = Some((read_clock(), error.clone()));
                 }
             })?;
             *self.session.lock() = session;
-            self.may_be_refused.store(false, SeqCst);
+            self.restart_log.lock().is_refused = false;
             if self.is_closed.load(SeqCst) {
                 self.close();
             }
@@ -225,7 +219,13 @@ impl Source {
             Some(None) => self.command.open_session(self.check_interrupt),
             stored => {
                 let stored = stored.flatten();
-                self.command.reopen_session(stored.as_deref(), self.check_interrupt, &check_wait)
+                let record_progress = |progress| self.restart_log.lock().record_progress(progress);
+                self.command.reopen_session(
+                    stored.as_deref(),
+                    self.check_interrupt,
+                    &check_wait,
+                    &record_progress,
+                )
             }
         }
     }

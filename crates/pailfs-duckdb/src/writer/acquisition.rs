@@ -55,7 +55,7 @@ pub(super) fn open_writer_session(
         }
         restart_times.push(Instant::now());
         drop(registration);
-        session = options.command.reopen_session(None, check_interrupt, &check_interrupt)?;
+        session = options.command.reopen_session(None, check_interrupt, &check_interrupt, &drop)?;
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use pailfs_store::{ETag, PeriodicRequest, RetryPolicy, Store, StoreError};
+use pailfs_store::{ETag, PeriodicRequest, RetryPolicy, Store, StoreError, UNWRITTEN_KEY};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -37,8 +37,6 @@ const MAX_IDLE_DEFERRAL: Duration = Duration::from_secs(30);
 const STALLED_POLL_DURATION: Duration = Duration::from_secs(4);
 /// A poll that takes this long can get a duplicate, and ends once a later poll has succeeded.
 const SLOW_DOWNLOAD_DURATION: Duration = Duration::from_secs(5);
-/// A key that no process writes, so that no request can lock it.
-pub(super) const UNWRITTEN_KEY: &str = "probes/reachability";
 /// A poll without a result for this long also reads [`UNWRITTEN_KEY`].
 const SLOW_POLL_DURATION: Duration = Duration::from_secs(2);
 

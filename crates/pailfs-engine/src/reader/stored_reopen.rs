@@ -63,7 +63,7 @@ impl Reader {
         manifest: Manifest,
         source: &ReopenSource<'_>,
     ) -> Result<Self> {
-        let stored_version = Some((super::poller::UNWRITTEN_KEY.into(), Error::LeaseExpired));
+        let stored_version = Some((pailfs_store::UNWRITTEN_KEY.into(), Error::LeaseExpired));
         Self::start(volume, stored_version, manifest, ETag("absent".into()), Some(source)).await
     }
 }

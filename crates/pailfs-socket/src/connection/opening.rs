@@ -4,9 +4,12 @@ use std::io;
 use std::time::Duration;
 
 use pailfs_client::Result;
-use pailfs_client::opening::{DaemonRequest, OpenReply, PENDING_INTERVAL, VolumeRequest};
+use pailfs_client::opening::{
+    DaemonRequest, OpenProgress, OpenReply, PENDING_INTERVAL, VolumeRequest,
+};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::UnixStream;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Connection;
@@ -19,6 +22,11 @@ pub const ABANDONED_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct OpeningClient(Connection);
 
 impl OpeningClient {
+    /// Returns the client that has started this process, and needs no token.
+    pub fn from_starter(stream: UnixStream) -> io::Result<Self> {
+        Connection::new(stream).map(Self)
+    }
+
     /// Returns the request for a volume on `stream`. A request without one is answered with
     /// `is_ready`.
     pub async fn receive_request(
@@ -37,23 +45,32 @@ impl OpeningClient {
     }
 
     /// Runs `operation` while the client waits. Returns `None` some time after the client's exit.
-    /// `find_outage` returns the value of an [`OpenReply::Outage`].
+    /// Sends each change of `progress` at once, so that the client has it if this process is killed.
     pub async fn run_operation<T>(
         &mut self,
         operation: impl Future<Output = T>,
-        find_outage: impl Fn() -> Option<Duration>,
+        mut progress: watch::Receiver<OpenProgress>,
     ) -> Option<T> {
         let report_progress = async {
-            while timeout(PENDING_INTERVAL, self.wait_for_end()).await.is_err() {
-                let reply = find_outage().map_or(OpenReply::Pending, OpenReply::Outage);
+            loop {
+                tokio::select! {
+                    () = self.wait_for_end() => break,
+                    Ok(Ok(())) | Err(_) = timeout(PENDING_INTERVAL, progress.changed()) => {}
+                }
+                let reply = OpenReply::Pending(*progress.borrow_and_update());
                 self.send_reply(Ok(reply)).await;
             }
             sleep(ABANDONED_OPEN_TIMEOUT).await;
         };
-        tokio::select! {
-            result = operation => Some(result),
-            () = report_progress => None,
+        let result = tokio::select! {
+            result = operation => result,
+            () = report_progress => return None,
+        };
+        let last_progress = *progress.borrow();
+        if last_progress != OpenProgress::default() {
+            self.send_reply(Ok(OpenReply::Pending(last_progress))).await;
         }
+        Some(result)
     }
 
     /// Sends `reply`. A failure shows in [`Self::wait_for_end`].
