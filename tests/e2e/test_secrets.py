@@ -150,6 +150,26 @@ def test_provider_that_is_slower_than_a_request_timeout_renews_a_secret(
     assert (tmp_path / "calls").read_text() == "call\n"
 
 
+@pytest.mark.emulator_only
+def test_expired_secret_is_a_refusal_while_its_provider_hangs(
+    url, writer, connection, tokens, monkeypatch, tmp_path
+):
+    [provider_token] = tokens.expiry_by_token
+    tokens.expiry_by_token["initial"] = tokens.expiry_by_token[provider_token]
+    command = f"sh -c 'while [ -e {tmp_path}/keys ]; do sleep 0.2; done'"
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = {command}\n")
+    with MockServer(tokens.handle_store_request) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        connection.execute(f"ATTACH 'pailfs:{url}?max_staleness=0' AS db")
+        del tokens.expiry_by_token["initial"]
+        try:
+            with pytest.raises(duckdb.IOException, match="newest version: access denied"):
+                connection.execute("FROM db.items")
+        finally:
+            (tmp_path / "keys").unlink()
+        connection.close()
+
+
 def test_denied_keys_of_a_credential_chain_secret_are_not_replaced(
     url, connection, tokens, monkeypatch
 ):

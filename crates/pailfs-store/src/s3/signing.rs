@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use aws_config::Region;
@@ -21,6 +21,7 @@ use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
 };
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::clock::SigningClock;
 use super::credentials::SigningKeys;
@@ -32,6 +33,9 @@ use crate::{Result, StoreError, VolumeUrl};
 
 /// A request is sent again at most once for each kind of [`Correction`].
 const MAX_CORRECTIONS: usize = 3;
+/// How long a refused request waits for the keys that replace the initial ones. It is below every
+/// `reply_timeout`, which would turn the store's refusal into evidence of an outage.
+const PROVIDER_TIMEOUT: Duration = Duration::from_secs(4);
 /// The error codes for temporary keys that have expired.
 const EXPIRY_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
@@ -203,8 +207,10 @@ impl SigningService {
                     tracing::info!(%region, "the bucket is in another region; using that one");
                     *self.region.lock() = region;
                 }
-                (_, Some(Correction::Keys)) => {
-                    self.credentials.start_providers().await.map_err(|error| {
+                (refusal, Some(Correction::Keys)) => {
+                    let load = timeout(PROVIDER_TIMEOUT, self.credentials.start_providers());
+                    let Ok(result) = load.await else { return Ok(refusal) };
+                    result.map_err(|error| {
                         let message =
                             format!("the keys of the DuckDB secret have expired: {error}");
                         HttpError::new(
