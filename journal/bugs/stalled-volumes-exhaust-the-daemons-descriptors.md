@@ -16,7 +16,7 @@ In the tester's case, the daemon had 940 descriptors, and the healthy scan took 
 
 **Cost.** None below half of the store's connections. Above it, a volume that has its share sends no duplicates, so a dead connection costs a reply timeout, and sessions get no further connections.
 
-**Limit.** Control requests, their duplicates and each class's first request need no permit. Many stalled volumes in a daemon that is near its limit on sessions can therefore still use all descriptors. That was not tried.
+**Limit.** Control requests, their duplicates and each class's first request needed no permit, [until a later fix](first-requests-and-polls-exhaust-the-daemons-descriptors.md).
 
 **Wrong guess.** The test first waited for 128 stalled requests. That took 45 s, since only 55 are admitted, and each retry doubles the timeout.
 

@@ -287,13 +287,17 @@ def test_burst_of_downloads_stays_within_the_descriptors(store, writers, create_
     assert readers.get_daemon_status("a")["store"]["failed_requests"] == 0
 
 
-@pytest.mark.emulator_only
-def test_stalled_volumes_leave_descriptors_for_a_healthy_one(store, writers, create_tenants):
+def create_unprefetched_tables(writers):
     for name in "ab":
         writers.execute(f"CREATE TABLE {name}.large AS {LARGE_TABLE}; CHECKPOINT {name}")
         # A reader prefetches the last checkpoints' blocks, which must not be those of `large`.
         for index in range(3):
             writers.execute(f"CREATE TABLE {name}.small_{index} AS SELECT 1; CHECKPOINT {name}")
+
+
+@pytest.mark.emulator_only
+def test_stalled_volumes_leave_descriptors_for_a_healthy_one(store, writers, create_tenants):
+    create_unprefetched_tables(writers)
     stalled = {f"branch_{index}": create_tenants("readers") for index in range(12)}
     healthy = create_tenants("readers")
     healthy.attach_volume("b", idle_timeout=3600)
@@ -316,6 +320,36 @@ def test_stalled_volumes_leave_descriptors_for_a_healthy_one(store, writers, cre
         rule.wait_until_triggered(36, timeout=60)
         assert pool.submit(healthy.execute, query.format("b")).result(30) == [(2_000_000,)]
         assert healthy.get_daemon_status("b")["store"]["failed_requests"] == 0
+    assert [scan.result() for scan in scans] == [[(2_000_000,)]] * len(stalled)
+
+
+@pytest.mark.emulator_only
+def test_full_daemon_serves_a_healthy_volume_while_all_others_stall(store, writers, create_tenants):
+    create_unprefetched_tables(writers)
+    healthy, stalled = create_tenants("readers"), {}
+    healthy.attach_volume("b", idle_timeout=3600)
+    [pid] = healthy.list_daemon_pids(["b"])
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (160, 160))
+    with pytest.raises(duckdb.IOException, match="ulimit -Hn"):
+        for name in (f"branch_{index}" for index in range(30)):
+            run_successfully("branch", "create", store.get_url("a"), store.get_url(name))
+            tenant = create_tenants("readers")
+            tenant.attach_volume(name, idle_timeout=3600)
+            stalled[name] = tenant
+    assert len(stalled) >= 12
+
+    query = "SELECT count_if(id = hash(rowid)) FROM {}.large"
+    with (
+        ThreadPoolExecutor(len(stalled) + 1) as pool,
+        store.add_rule("pause", method="GET", key_contains="a/logs") as data_rule,
+    ):
+        scans = [
+            pool.submit(tenant.execute, query.format(name)) for name, tenant in stalled.items()
+        ]
+        data_rule.wait_until_triggered(len(stalled), timeout=60)
+        with store.add_rule("pause", method="GET", key_contains="branch_") as poll_rule:
+            poll_rule.wait_until_triggered(len(stalled), timeout=60)
+            assert pool.submit(healthy.execute, query.format("b")).result(60) == [(2_000_000,)]
     assert [scan.result() for scan in scans] == [[(2_000_000,)]] * len(stalled)
 
 

@@ -1,7 +1,7 @@
 //! Divides the process's file descriptors, so that no client takes those that another needs.
 //!
 //! Each volume and each session reserves enough to work, and is refused without them. A session's
-//! further connections borrow the rest. At least a sixteenth remains, and limits the connections to the store.
+//! further connections borrow the rest. At least a sixteenth remains, and limits the store's shared connections.
 
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_store::{count_required_connections, set_max_connection_count};
@@ -14,19 +14,25 @@ const RESERVED_CONNECTION_COUNT: usize = 4;
 const SESSION_DESCRIPTOR_COUNT: u64 = RESERVED_CONNECTION_COUNT as u64 + 1;
 /// The volume's listener.
 const VOLUME_DESCRIPTOR_COUNT: u64 = 1;
+/// A volume's connections to the store: one for a data request, and one for a control request.
+const VOLUME_CONNECTION_COUNT: u64 = 2;
 /// The share of a volume with one session, including that of the store and the cache.
-const LIMIT_PER_SESSION: u64 = 8;
+const LIMIT_PER_SESSION: u64 = 10;
 /// Those of the runtime, the log and the cache's files, and of connections to refuse.
 const OWN_DESCRIPTOR_COUNT: u64 = 30;
 /// Always left for [`OWN_DESCRIPTOR_COUNT`] and the store.
 const UNCOUNTED_DESCRIPTOR_COUNT: u64 = 40;
 
+#[derive(Default)]
 struct Usage {
     reserved_count: u64,
+    /// The connections to the store that volumes have reserved, in addition to `reserved_count`.
+    store_count: u64,
     borrowed_count: u64,
 }
 
-static USAGE: Mutex<Usage> = Mutex::new(Usage { reserved_count: 0, borrowed_count: 0 });
+static USAGE: Mutex<Usage> =
+    Mutex::new(Usage { reserved_count: 0, store_count: 0, borrowed_count: 0 });
 
 fn read_descriptor_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
@@ -38,25 +44,36 @@ pub struct DescriptorPermit(Usage);
 impl DescriptorPermit {
     /// Reserves the descriptors of a volume. Fails unless its first session fits too.
     pub fn reserve_volume() -> Result<Self> {
-        Self::reserve_descriptors(VOLUME_DESCRIPTOR_COUNT, SESSION_DESCRIPTOR_COUNT)
+        let permit = Usage {
+            reserved_count: VOLUME_DESCRIPTOR_COUNT,
+            store_count: VOLUME_CONNECTION_COUNT,
+            borrowed_count: 0,
+        };
+        Self::reserve_descriptors(permit, SESSION_DESCRIPTOR_COUNT)
     }
 
     fn reserve_session() -> Result<Self> {
-        Self::reserve_descriptors(SESSION_DESCRIPTOR_COUNT, 0)
+        Self::reserve_descriptors(
+            Usage { reserved_count: SESSION_DESCRIPTOR_COUNT, ..Usage::default() },
+            0,
+        )
     }
 
     fn borrow_descriptor() -> Result<Self> {
-        let permit = Usage { reserved_count: 0, borrowed_count: 1 };
+        let permit = Usage { borrowed_count: 1, ..Usage::default() };
         Self::acquire_permit(permit, |usage, limit| {
             let used_count = OWN_DESCRIPTOR_COUNT + count_required_connections();
             usage.count_all() + UNCOUNTED_DESCRIPTOR_COUNT.max(limit / 8).max(used_count) < limit
         })
     }
 
-    fn reserve_descriptors(reserved_count: u64, spare_count: u64) -> Result<Self> {
-        let required_count = reserved_count + spare_count;
-        Self::acquire_permit(Usage { reserved_count, borrowed_count: 0 }, |usage, limit| {
-            usage.reserved_count + required_count <= limit.div_ceil(8) * 6
+    fn reserve_descriptors(permit: Usage, spare_count: u64) -> Result<Self> {
+        let reserved_count = permit.reserved_count + spare_count;
+        let required_count = permit.count_all() + spare_count;
+        Self::acquire_permit(permit, |usage, limit| {
+            // Sessions borrow up to seven eighths, so a full daemon still has some to lend.
+            usage.reserved_count + reserved_count <= limit.div_ceil(8) * 6
+                && usage.reserved_count + usage.store_count + required_count <= limit / 6 * 5
                 && usage.count_all() + required_count + UNCOUNTED_DESCRIPTOR_COUNT.max(limit / 16)
                     <= limit
         })
@@ -72,6 +89,7 @@ impl DescriptorPermit {
             return Err(Error::new(ErrorKind::DaemonFailed, message));
         }
         usage.reserved_count += permit.reserved_count;
+        usage.store_count += permit.store_count;
         usage.borrowed_count += permit.borrowed_count;
         usage.limit_store_connections(limit);
         Ok(Self(permit))
@@ -80,11 +98,12 @@ impl DescriptorPermit {
 
 impl Usage {
     fn count_all(&self) -> u64 {
-        self.reserved_count + self.borrowed_count
+        self.reserved_count + self.store_count + self.borrowed_count
     }
 
     fn limit_store_connections(&self, limit: u64) {
-        set_max_connection_count(limit.saturating_sub(self.count_all() + OWN_DESCRIPTOR_COUNT));
+        let shared_count = limit.saturating_sub(self.count_all() + OWN_DESCRIPTOR_COUNT);
+        set_max_connection_count(self.store_count, shared_count);
     }
 }
 
@@ -92,6 +111,7 @@ impl Drop for DescriptorPermit {
     fn drop(&mut self) {
         let mut usage = USAGE.lock();
         usage.reserved_count -= self.0.reserved_count;
+        usage.store_count -= self.0.store_count;
         usage.borrowed_count -= self.0.borrowed_count;
         usage.limit_store_connections(read_descriptor_limit());
     }

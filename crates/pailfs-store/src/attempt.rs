@@ -79,8 +79,7 @@ impl<'a> Attempt<'a> {
         let (mut progressed_at, mut advanced_at) = (requests.last_sent_at, requests.last_sent_at);
         let (mut max_offset, mut was_paused) = (self.progress.max_offset.load(Relaxed), false);
         let (mut wait, mut probed_at) = (hedge_delay, None);
-        // A data request has at most one duplicate in flight.
-        let mut hedge_permit = None;
+        let mut hedge_permits = Vec::new();
         loop {
             wait = wait.min(CHECK_INTERVAL);
             let wait_started_at = platform.get_time();
@@ -109,7 +108,7 @@ impl<'a> Attempt<'a> {
                 (max_offset, advanced_at) = (self.progress.max_offset.load(Relaxed), now);
             }
             let link_state = self.progress.direction.window.get_link_state();
-            if probed_at.is_none() && self.try_probe(&requests, &mut hedge_permit) {
+            if probed_at.is_none() && self.try_probe(&requests, &mut hedge_permits) {
                 requests.add_request(Transfer::new(self.progress, true), start_request);
                 probed_at = Some(now);
             }
@@ -126,7 +125,7 @@ impl<'a> Attempt<'a> {
             );
             // Each duplicate of a large upload makes progress, which would postpone the timeout.
             let may_hedge = now >= hedge_at && now - advanced_at < self.timeout;
-            if may_hedge && self.try_hedge(&requests, &mut hedge_permit) {
+            if may_hedge && self.try_hedge(&requests, &mut hedge_permits) {
                 requests.add_request(Transfer::new(self.progress, true), start_request);
                 hedge_delay = hedge_delay.max(REPEATED_HEDGE_DELAY);
             }
@@ -161,14 +160,14 @@ impl<'a> Attempt<'a> {
     fn try_probe<T>(
         &self,
         requests: &Requests<impl Future<Output = (usize, T)>>,
-        permit: &mut Option<RequestPermit<'a>>,
+        permits: &mut Vec<RequestPermit<'a>>,
     ) -> bool {
         self.progress.is_data
             && !self.progress.is_write
             && requests.last_sent_at.elapsed() >= PROBE_DURATION
             && requests.get_transfer(0).needs_longer_than(PROBE_DURATION * 2)
             && self.progress.direction.window.is_underused()
-            && self.try_hedge(requests, permit)
+            && self.try_hedge(requests, permits)
     }
 
     fn compute_hedge_time(
@@ -188,33 +187,36 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Returns whether to send a duplicate. That of a data request needs `permit`, which this sets.
+    /// Returns whether to send a duplicate. It needs a permit, which this adds to `permits`.
     fn try_hedge<T>(
         &self,
         requests: &Requests<impl Future<Output = (usize, T)>>,
-        permit: &mut Option<RequestPermit<'a>>,
+        permits: &mut Vec<RequestPermit<'a>>,
     ) -> bool {
         // A caller that wants one attempt overlaps its own calls.
         let may_hedge = !self.call.policy.timeout.is_zero();
-        if self.call.is_page {
-            return may_hedge
-                && requests.count_in_flight() == 1
-                && requests.is_stalled(0)
-                && requests.last_sent_at.elapsed() >= PAGE_HEDGE_DELAY;
-        }
-        // More copies of a data request would add to the congestion that slows it.
-        let has_capacity = || {
+        let is_due = if self.call.is_page {
             requests.count_in_flight() == 1
-                && (requests.last_sent_at.elapsed() >= OVERLOADED_HEDGE_DELAY
-                    || !self.executor.get_adaptive_limit(self.call).is_converging())
+                && requests.is_stalled(0)
+                && requests.last_sent_at.elapsed() >= PAGE_HEDGE_DELAY
+        } else {
+            // More copies of a data request would add to the congestion that slows it.
+            !self.progress.is_data
+                || requests.count_in_flight() == 1
+                    && (requests.last_sent_at.elapsed() >= OVERLOADED_HEDGE_DELAY
+                        || !self.executor.get_adaptive_limit(self.call).is_converging())
         };
-        let mut try_admit = || {
-            // The permit of an earlier duplicate, which has ended, is returned first.
-            *permit = None;
-            *permit = self.limiter.try_admit_hedge();
-            permit.is_some()
+        if !(may_hedge && is_due) {
+            return false;
+        }
+        // The permits of earlier duplicates that have ended are returned first.
+        permits.truncate(requests.count_in_flight() - 1);
+        let permit = if self.progress.is_data && !self.call.is_page {
+            self.limiter.try_admit_hedge()
+        } else {
+            self.executor.duplicates.try_acquire_permit()
         };
-        may_hedge && (!self.progress.is_data || (has_capacity() && try_admit()))
+        permit.map(|permit| permits.push(permit)).is_some()
     }
 }
 

@@ -1,40 +1,70 @@
 //! Keeps the process's connections to the store within the file descriptors that are left for them.
 //!
-//! Data requests and their duplicates compete for half of them. Another quarter is divided equally
-//! among the accounts that have requests, so that stalled volumes leave a share to a healthy one. The
-//! rest is for control requests, and the connections that a pool opens for a request which then gets
-//! an idle one.
+//! Each volume has two reserved connections, for a data request and a control request, so that stalled
+//! volumes block no other. Its further requests and all duplicates use the shared connections.
+//! Any of them may take the first half. Another quarter is divided equally among the accounts that
+//! have requests, and the last is for each account's first request.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-static MAX_CONNECTION_COUNT: AtomicU64 = AtomicU64::new(u64::MAX);
 static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
-static USAGE: Mutex<Usage> = Mutex::new(Usage { request_count: 0, account_count: 0 });
+static USAGE: Mutex<Usage> = Mutex::new(Usage {
+    reserved_connection_count: 0,
+    shared_connection_count: u64::MAX,
+    request_count: 0,
+    account_count: 0,
+});
 static REQUEST_END: Notify = Notify::const_new();
 
 struct Usage {
+    reserved_connection_count: u64,
+    shared_connection_count: u64,
+    /// The number of requests on shared connections.
     request_count: u64,
     /// The number of accounts that have a request.
     account_count: u64,
 }
 
-/// Sets how many connections the process's stores should have open. By default there is no limit.
-pub fn set_max_connection_count(max_count: u64) {
-    MAX_CONNECTION_COUNT.store(max_count, SeqCst);
+impl Usage {
+    /// Returns the number of open connections beyond the reserved ones, including the idle ones.
+    fn count_unreserved_connections(&self) -> u64 {
+        CONNECTION_COUNT.load(SeqCst).saturating_sub(self.reserved_connection_count)
+    }
+
+    /// Whether an account that has `own_count` requests may take a shared connection.
+    fn has_shared_connection(&self, own_count: u64) -> bool {
+        let max_count = self.shared_connection_count;
+        if own_count == 0 {
+            return self.request_count < max_count;
+        }
+        self.request_count < max_count / 2
+            || own_count < max_count / 4 / self.account_count
+                && self.request_count < max_count / 4 * 3
+    }
 }
 
-/// Returns the lowest limit that fits the open connections, including the idle ones, and under which
-/// the data requests in flight would have been admitted.
+/// Sets how many connections the process's stores should have open. By default there is no limit.
+pub fn set_max_connection_count(reserved_count: u64, shared_count: u64) {
+    let mut usage = USAGE.lock();
+    (usage.reserved_connection_count, usage.shared_connection_count) =
+        (reserved_count, shared_count);
+}
+
+/// Returns the lowest number of shared connections that fits the open ones, and under which the
+/// requests in flight would have been admitted.
 pub fn count_required_connections() -> u64 {
-    CONNECTION_COUNT.load(SeqCst).max(2 * USAGE.lock().request_count)
+    let usage = USAGE.lock();
+    usage.count_unreserved_connections().max(2 * usage.request_count)
 }
 
 pub(crate) fn has_excess_connections() -> bool {
-    CONNECTION_COUNT.load(SeqCst) > MAX_CONNECTION_COUNT.load(SeqCst)
+    let usage = USAGE.lock();
+    usage.count_unreserved_connections() > usage.shared_connection_count
 }
 
 /// Counts one connection until it is dropped.
@@ -53,16 +83,36 @@ impl Drop for ConnectionGuard {
     }
 }
 
-/// The data requests of one class of one volume.
+/// The requests of one class of one volume. Its counts change only under the lock of [`USAGE`].
 #[derive(Default)]
-pub(crate) struct RequestAccount(AtomicU64);
+pub(crate) struct RequestAccount {
+    own_count: AtomicU64,
+    /// The requests of all accounts that use the same reserved connection.
+    volume_count: Arc<AtomicU64>,
+    /// Held by the first waiting request, so that the end of a request wakes only that one.
+    queue_head: tokio::sync::Mutex<()>,
+}
 
-/// Counts one data request until it is dropped.
+/// Counts one request until it is dropped.
 pub(crate) struct RequestPermit<'a>(&'a RequestAccount);
 
 impl RequestAccount {
+    /// Returns an account for duplicates, whose original request has the reserved connection.
+    pub fn create_for_duplicates() -> Self {
+        Self { volume_count: Arc::new(AtomicU64::new(1)), ..Self::default() }
+    }
+
+    /// Returns an account for another class of the same volume.
+    pub fn create_sibling(&self) -> Self {
+        Self { volume_count: self.volume_count.clone(), ..Self::default() }
+    }
+
     /// Waits until [`Self::try_acquire_permit`] succeeds.
     pub async fn acquire_permit(&self) -> RequestPermit<'_> {
+        if let Some(permit) = self.try_acquire_permit() {
+            return permit;
+        }
+        let _queue_head = self.queue_head.lock().await;
         loop {
             let request_end = pin!(REQUEST_END.notified());
             if let Some(permit) = self.try_acquire_permit() {
@@ -72,29 +122,31 @@ impl RequestAccount {
         }
     }
 
-    /// Returns a permit if a connection is left, or if the account is below its share. An account
-    /// without a request always gets one, so that other accounts' stalled requests do not block it.
+    /// Returns a permit if the volume's reserved connection is free, or a shared one is left.
     pub fn try_acquire_permit(&self) -> Option<RequestPermit<'_>> {
         let mut usage = USAGE.lock();
-        let (own_count, max_count) = (self.0.load(SeqCst), MAX_CONNECTION_COUNT.load(SeqCst));
-        let has_capacity = own_count == 0
-            || usage.request_count < max_count / 2
-            || own_count < max_count / 4 / usage.account_count
-                && usage.request_count < max_count / 4 * 3;
-        has_capacity.then(|| {
-            self.0.fetch_add(1, SeqCst);
-            usage.request_count += 1;
-            usage.account_count += u64::from(own_count == 0);
-            RequestPermit(self)
-        })
+        let has_connection = self.volume_count.load(SeqCst) == 0
+            || usage.has_shared_connection(self.own_count.load(SeqCst));
+        has_connection.then(|| self.add_request(&mut usage))
+    }
+
+    /// Returns a permit even if no connection is left.
+    pub fn force_permit(&self) -> RequestPermit<'_> {
+        self.add_request(&mut USAGE.lock())
+    }
+
+    fn add_request(&self, usage: &mut Usage) -> RequestPermit<'_> {
+        usage.request_count += u64::from(self.volume_count.fetch_add(1, SeqCst) > 0);
+        usage.account_count += u64::from(self.own_count.fetch_add(1, SeqCst) == 0);
+        RequestPermit(self)
     }
 }
 
 impl Drop for RequestPermit<'_> {
     fn drop(&mut self) {
         let mut usage = USAGE.lock();
-        usage.request_count -= 1;
-        usage.account_count -= u64::from(self.0.0.fetch_sub(1, SeqCst) == 1);
+        usage.request_count -= u64::from(self.0.volume_count.fetch_sub(1, SeqCst) > 1);
+        usage.account_count -= u64::from(self.0.own_count.fetch_sub(1, SeqCst) == 1);
         drop(usage);
         REQUEST_END.notify_waiters();
     }

@@ -21,13 +21,9 @@ pub(crate) struct Limiter {
 }
 
 impl Limiter {
-    pub fn new(max_request_count: usize) -> Self {
+    pub fn new(max_request_count: usize, requests: RequestAccount) -> Self {
         let semaphore = Semaphore::new(max_request_count);
-        Self {
-            semaphore,
-            requests: RequestAccount::default(),
-            hedge_credit: Mutex::new(MAX_HEDGE_CREDIT),
-        }
+        Self { semaphore, requests, hedge_credit: Mutex::new(MAX_HEDGE_CREDIT) }
     }
 
     pub async fn acquire(&self) -> LimiterPermit<'_> {
@@ -76,7 +72,7 @@ mod tests {
 
     #[test]
     fn limits_hedges_to_a_share_of_successes() {
-        let limiter = Limiter::new(8);
+        let limiter = Limiter::new(8, RequestAccount::default());
         assert_eq!((0..100).filter(|_| limiter.try_hedge()).count(), 8);
         (0..40).for_each(|_| limiter.record_success());
         assert_eq!((0..100).filter(|_| limiter.try_hedge()).count(), 2);

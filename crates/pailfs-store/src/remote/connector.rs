@@ -15,12 +15,13 @@ use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::TokioIo;
+use rustix::io::Errno;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt, service_fn};
 
@@ -36,6 +37,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// If an address has not accepted a connection after this time, the next is tried in parallel.
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+/// A burst of clients' connections can take the process's last descriptors until they are refused.
+const DESCRIPTOR_TIMEOUT: Duration = Duration::from_secs(3);
+const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// A busy connection is never idle, and would otherwise keep its address after a change in DNS.
 /// The age is random, so that the connections of one burst do not expire together.
 const CONNECTION_LIFETIME: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(60);
@@ -152,6 +156,7 @@ fn build_tcp_connector(resolver: Resolver) -> Connector {
     connector.set_nodelay(true);
     connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
     connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    let connector = service_fn(move |uri| retry_without_descriptors(connector.clone(), uri));
     erase_type(connector.map_response(|stream: TokioIo<TcpStream>| {
         // Some sandboxed kernels lack the option. Progress is then reported in larger steps.
         if let Err(error) = SockRef::from(stream.inner()).set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
@@ -159,6 +164,25 @@ fn build_tcp_connector(resolver: Resolver) -> Connector {
         }
         stream
     }))
+}
+
+/// Connects to `uri`, and retries for [`DESCRIPTOR_TIMEOUT`] while the process has no free descriptor.
+async fn retry_without_descriptors<S>(connector: S, uri: Uri) -> Result<S::Response, S::Error>
+where
+    S: Service<Uri, Error: std::error::Error> + Clone,
+{
+    let started_at = Instant::now();
+    let is_shortage = |error: &S::Error| {
+        let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref());
+        cause.and_then(Errno::from_io_error) == Some(Errno::MFILE)
+    };
+    loop {
+        match connector.clone().oneshot(uri.clone()).await {
+            Err(error) if is_shortage(&error) && started_at.elapsed() < DESCRIPTOR_TIMEOUT => {}
+            result => return result,
+        }
+        sleep(DESCRIPTOR_RETRY_INTERVAL).await;
+    }
 }
 
 /// Loads the system's certificates only if `uri` needs them.
