@@ -45,10 +45,33 @@ static SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
 /// The value of [`SIGINT_COUNT`] when no SIGINT was last found to be pending.
 static HANDLED_SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
 /// True while the main thread commits.
-static IS_DEFERRING: AtomicBool = AtomicBool::new(false);
-static HAS_DEFERRED_SIGINT: AtomicBool = AtomicBool::new(false);
+static IS_DEFERRING: ProcessFlag = ProcessFlag::new();
+static HAS_DEFERRED_SIGINT: ProcessFlag = ProcessFlag::new();
 /// The process that has a [`ResultDeferral`] in the upper half, and its number in the lower. Else 0.
 static RESULT_DEFERRAL_ID: AtomicU64 = AtomicU64::new(0);
+
+/// A flag that a forked child does not inherit. Holds the id of the process that has set it, or 0.
+struct ProcessFlag(AtomicU32);
+
+impl ProcessFlag {
+    const fn new() -> Self {
+        Self(AtomicU32::new(0))
+    }
+
+    fn set_flag(&self) {
+        self.0.store(std::process::id(), SeqCst);
+    }
+
+    fn is_set(&self) -> bool {
+        let process_id = self.0.load(SeqCst);
+        process_id != 0 && process_id == std::process::id()
+    }
+
+    /// Clears the flag, and returns whether it was set.
+    fn take_flag(&self) -> bool {
+        self.0.swap(0, SeqCst) == std::process::id()
+    }
+}
 
 thread_local! {
     static CANCELLATION_FLAG: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
@@ -68,14 +91,15 @@ fn is_cancellation_flag_set() -> bool {
 pub(crate) struct SigintDeferral;
 
 pub(crate) fn defer_sigints() -> Box<SigintDeferral> {
-    IS_DEFERRING.fetch_or(is_main_thread(), SeqCst);
+    if is_main_thread() {
+        IS_DEFERRING.set_flag();
+    }
     Box::new(SigintDeferral)
 }
 
 impl Drop for SigintDeferral {
     fn drop(&mut self) {
-        if is_main_thread() && IS_DEFERRING.swap(false, SeqCst) && HAS_DEFERRED_SIGINT.load(SeqCst)
-        {
+        if is_main_thread() && IS_DEFERRING.take_flag() && HAS_DEFERRED_SIGINT.is_set() {
             // If no thread can start, the next query delivers the signal.
             drop(thread::Builder::new().spawn(|| {
                 thread::sleep(SIGINT_DELAY);
@@ -105,14 +129,14 @@ pub(crate) fn defer_sigints_for_result() -> Box<ResultDeferral> {
     let watcher = thread::Builder::new().spawn(move || {
         let mut duration = Duration::ZERO;
         while receiver.recv_timeout(RESULT_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            if !IS_DEFERRING.load(SeqCst) {
+            if !IS_DEFERRING.is_set() {
                 duration += RESULT_POLL_INTERVAL;
-                if HAS_DEFERRED_SIGINT.load(SeqCst) || duration >= MAX_RESULT_DEFERRAL {
+                if HAS_DEFERRED_SIGINT.is_set() || duration >= MAX_RESULT_DEFERRAL {
                     break;
                 }
             }
         }
-        if end_deferral() && HAS_DEFERRED_SIGINT.load(SeqCst) {
+        if end_deferral() && HAS_DEFERRED_SIGINT.is_set() {
             thread::sleep(SIGINT_DELAY);
             send_deferred_sigint();
         }
@@ -132,13 +156,13 @@ impl ResultDeferral {
 
 /// Cancels the query that the main thread is starting, if the last commit has deferred a SIGINT.
 pub(crate) fn deliver_deferred_sigint() {
-    if HAS_DEFERRED_SIGINT.load(SeqCst) && !IS_DEFERRING.load(SeqCst) && is_main_thread() {
+    if HAS_DEFERRED_SIGINT.is_set() && !IS_DEFERRING.is_set() && is_main_thread() {
         send_deferred_sigint();
     }
 }
 
 fn send_deferred_sigint() {
-    if HAS_DEFERRED_SIGINT.swap(false, SeqCst) {
+    if HAS_DEFERRED_SIGINT.take_flag() {
         RESULT_DEFERRAL_ID.store(0, SeqCst);
         // SAFETY: Neither call has a precondition. The main thread's id is that of the process.
         unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::getpid(), libc::SIGINT) };
@@ -164,7 +188,7 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     {
         if is_main_thread() {
             // The error states the commit's outcome, so no `KeyboardInterrupt` may replace it.
-            HAS_DEFERRED_SIGINT.store(false, SeqCst);
+            HAS_DEFERRED_SIGINT.take_flag();
         }
         let message = format!("the query was cancelled after waiting for {blocked_for:.1?}");
         return Err(Error::new(ErrorKind::Interrupted, message));
@@ -181,7 +205,7 @@ fn has_unhandled_sigint(blocked_for: Duration) -> bool {
     }
     let sigint_at = Duration::from_millis(SIGINT_MILLISECONDS.load(SeqCst));
     let is_unhandled = sigint_at + blocked_for >= read_clock()
-        || HAS_DEFERRED_SIGINT.load(SeqCst)
+        || HAS_DEFERRED_SIGINT.is_set()
         || has_pending_python_sigint() == Some(true);
     if !is_unhandled {
         HANDLED_SIGINT_COUNT.store(sigint_count, SeqCst);
@@ -196,8 +220,8 @@ fn count_sigint() -> bool {
         SIGINT_COUNT.fetch_add(1, SeqCst);
         // A forked child has no thread that would deliver the signal.
         let has_result = RESULT_DEFERRAL_ID.load(SeqCst) >> 32 == u64::from(std::process::id());
-        if IS_DEFERRING.load(SeqCst) || has_result {
-            HAS_DEFERRED_SIGINT.store(true, SeqCst);
+        if IS_DEFERRING.is_set() || has_result {
+            HAS_DEFERRED_SIGINT.set_flag();
             return false;
         }
     }

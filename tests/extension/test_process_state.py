@@ -32,6 +32,37 @@ def test_forked_child_of_an_idle_attachment_exits_normally(
     assert process.read_line() == "7 (0,)"
 
 
+def test_child_that_is_forked_during_a_commit_gets_its_sigint(store, start_python, tmp_path):
+    process = start_python(f"""
+        import signal, threading
+        from extension.attachments import *
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        writer = attach_volume(url, {str(tmp_path / "cache")!r}, writer=True)
+        writer.execute("CREATE TABLE items (id INT)")
+
+        def fork_child():
+            input()
+            if (pid := os.fork()) == 0:
+                try:
+                    signal.raise_signal(signal.SIGINT)
+                except KeyboardInterrupt:
+                    os._exit(7)
+                os._exit(0)
+            print(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+
+        print("ready")
+        input()
+        threading.Thread(target=fork_child).start()
+        writer.execute("INSERT INTO items VALUES (1)")
+    """)
+    assert process.read_line() == "ready"
+    with store.add_rule("pause", method="PUT", key_contains="manifest") as rule:
+        process.send_line()
+        rule.wait_until_triggered()
+        process.send_line()
+        assert process.read_line() == "7"
+
+
 def test_close_during_a_blocked_replay_unlocks_local_files(store, attach, key_writer, tmp_path):  # noqa: F811
     """The cancelled replay logs nothing: the CLI's log storage crashes after the shell's end."""
     path, log_path = tmp_path / "local.duckdb", tmp_path / "log.csv"
