@@ -10,6 +10,8 @@ The absent `x.tmp` was not recognized as a part of the mount, so the export crea
 
 **Fix.** The choice of a volume's database skips names with that prefix. An export refuses a destination in a mount's `*.tmp` directory.
 
+**Gap,** found by another independent tester (a model): `import --replace` and `copy --replace` still counted that file as a second database, so they did not keep the database's name, and running readers failed. They now skip it too.
+
 **Not chosen.** Writing the header last leaves a second database after a kill before the rename. Deleting other temporary files would break a concurrent export.
 
 **What stays.** The file takes space until it is deleted on a writer mount. Until then, earlier releases need `database`, and the volume can be exported only to a directory. Both errors name the file.

@@ -68,7 +68,14 @@ def test_file_of_a_killed_export_into_a_mount_is_no_database(
     run_successfully("export", url, target.latest / name)
     target.kill()
     assert count_rows(open_reader(target_url)) == 1
-    assert count_rows(open_writer(target_url)) == 1
+    with open_writer(target_url) as target_writer:
+        assert count_rows(target_writer) == 1
+    other_path, replaced_path = tmp_path / "other.duckdb", tmp_path / "replaced"
+    replaced_path.mkdir()
+    run_successfully("export", url, other_path)
+    run_successfully("import", other_path, target_url, "--replace")
+    run_successfully("export", target_url, replaced_path)
+    assert list_names(replaced_path) == {name or "pailfs.duckdb"}
 
 
 @pytest.mark.parametrize("path", ["x.tmp", "x.tmp/copy.duckdb", "x.tmp/nested/copy.duckdb"])

@@ -1,6 +1,6 @@
 //! The name of a database that replaces another one.
 
-use pailfs_duckdb::file_names::is_wal_of;
+use pailfs_duckdb::file_names::{EXPORT_TEMPORARY_PREFIX, is_wal_of};
 
 use crate::Namespace;
 
@@ -13,9 +13,11 @@ pub struct KeptName {
     pub name: String,
 }
 
-/// Returns the name of the only database in `files`. A database is a file that has prefetch hints.
+/// Returns the name of the only database in `files`. A database is a finished file that has prefetch hints.
 fn find_only_database(files: &Namespace) -> Option<&String> {
-    let mut databases = files.files.iter().filter(|(_, file)| files.hints.contains_key(&file.id));
+    let mut databases = files.files.iter().filter(|(name, file)| {
+        files.hints.contains_key(&file.id) && !name.starts_with(EXPORT_TEMPORARY_PREFIX)
+    });
     databases.next().filter(|_| databases.next().is_none()).map(|(name, _)| name)
 }
 
