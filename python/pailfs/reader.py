@@ -17,6 +17,7 @@ from .cursor import Cursor
 from .errors import MountError
 from .instance_source import InstanceSource
 from .options import Options, format_time
+from .repetition import is_repeatable
 from .sql import SettingValue
 
 _MAX_VERSION = 2**63 - 1
@@ -95,7 +96,7 @@ class Reader:
     ) -> Cursor:
         cursor = self.cursor(min_version=min_version, max_staleness=max_staleness)
         try:
-            if first_error and not _is_repeatable(cursor, query):
+            if first_error and not is_repeatable(cursor, caller, query, parameters):
                 raise first_error
             cursor._call_from(caller, "execute", query, parameters)
             return cursor
@@ -107,12 +108,6 @@ class Reader:
             # A new daemon may lack the blocks of the current snapshot, so the retry polls it.
             max_staleness = 0 if isinstance(error, MountError) else max_staleness
             return self._execute(caller, query, parameters, min_version, max_staleness, error)
-
-
-def _is_repeatable(cursor: Cursor, query: str | duckdb.Statement) -> bool:
-    """Returns false if a statement before the failed one can have changed another database."""
-    statements = cursor.extract_statements(query) if isinstance(query, str) else [query]
-    return all(statement.type == duckdb.StatementType.SET for statement in statements[:-1])
 
 
 def open_reader(

@@ -1,7 +1,9 @@
 """A Python reader reports that it is behind, and a named snapshot keeps its version."""
 
 import logging
+import os
 
+import pyarrow
 import pytest
 
 import pailfs
@@ -106,8 +108,8 @@ def test_execute_repeats_no_statement_that_has_committed(
     reader = open_reader(prepare_instance=lambda root: root.execute("CREATE TABLE audit (id INT)"))
     call_from, queries = pailfs.Cursor._call_from, []
 
-    def fail_after_execution(cursor, caller, name, *arguments):
-        result = call_from(cursor, caller, name, *arguments)
+    def fail_after_execution(cursor, caller, name, *arguments, **keywords):
+        result = call_from(cursor, caller, name, *arguments, **keywords)
         if name == "execute":
             queries.append(arguments[0])
             raise pailfs.MountError("the daemon has exited")
@@ -117,3 +119,45 @@ def test_execute_repeats_no_statement_that_has_committed(
     with pytest.raises(pailfs.MountError, match="the daemon has exited"):
         reader.execute(f"{first_statement}; FROM items")
     assert len(queries) == expected_call_count
+
+
+@pytest.mark.parametrize(
+    ("query", "is_repeated"),
+    [
+        ("SELECT count(*) FROM items, range($count)", True),
+        ("SET VARIABLE n = 2; SELECT count(*) FROM items, range(getvariable('n'))", True),
+        ("SELECT count(*) FROM items, keys", False),
+        ("SET VARIABLE n = (SELECT count(*) FROM keys); SELECT getvariable('n') FROM items", False),
+        ("SELECT count(*) FROM items, read_csv($pipe, columns={id: 'INT'}, auto_detect=0)", False),
+    ],
+    ids=["range", "variable", "arrow", "arrow_variable", "pipe"],
+)
+def test_execute_repeats_no_query_that_has_consumed_its_input(
+    writer, open_reader, monkeypatch, cleanup, query, is_repeated
+):
+    class ArrowStream:
+        __arrow_c_stream__ = pyarrow.table({"id": [1, 2]}).to_reader().__arrow_c_stream__
+
+    reader, keys = open_reader(), ArrowStream()  # noqa: F841
+    read_end, write_end = os.pipe()
+    cleanup.callback(os.close, read_end)
+    os.write(write_end, b"1\n2\n")
+    os.close(write_end)
+    values = {"count": 2, "pipe": f"/dev/fd/{read_end}"}
+    parameters = {name: value for name, value in values.items() if f"${name}" in query}
+    call_from, first_results = pailfs.Cursor._call_from, []
+
+    def fail_first_execution(cursor, caller, name, *arguments, **keywords):
+        result = call_from(cursor, caller, name, *arguments, **keywords)
+        if name == "execute" and not first_results:
+            first_results.append(result.fetchall())
+            raise pailfs.MountError("the daemon has exited")
+        return result
+
+    monkeypatch.setattr(pailfs.Cursor, "_call_from", fail_first_execution)
+    if is_repeated:
+        assert reader.execute(query, parameters).fetchall() == [(2,)]
+    else:
+        with pytest.raises(pailfs.MountError, match="the daemon has exited"):
+            reader.execute(query, parameters)
+    assert first_results == [[(2,)]]
