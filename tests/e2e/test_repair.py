@@ -189,6 +189,26 @@ def test_lost_manifest_is_replaced(store, url, open_writer, damage, command):
     run_successfully("verify", url, "--snapshot=newer")
 
 
+@pytest.mark.without_history
+@pytest.mark.usefixtures("items_snapshot")
+def test_object_that_is_put_back_after_a_reset_is_kept_only_for_its_snapshot(store, url, tmp_path):
+    bodies = {key: store.get_object(key) for key in list_log_keys(store)}
+    (tmp_path / "x.duckdb").write_bytes(generate_database_bytes(1))
+    run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    run_successfully("snapshot", "create", url, "newer")
+    for key in [*bodies, MANIFEST_KEY]:
+        store.delete_object(key)
+    run_successfully("restore", url, "newer")
+    for key, body in bodies.items():
+        store.put_object(key, body)
+    run_successfully("gc", url)
+    run_successfully("verify", url, "--snapshot", "good")
+    for name in ("good", "newer"):
+        run_successfully("snapshot", "delete", url, name)
+    run_successfully("gc", url)
+    assert bodies.keys().isdisjoint(list_log_keys(store))
+
+
 def test_running_reader_follows_the_restore_of_a_corrupt_manifest(store, url, writer, open_reader):
     run_successfully("snapshot", "create", url, "old")
     writer.execute("INSERT INTO items VALUES (1)")

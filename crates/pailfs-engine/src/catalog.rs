@@ -18,6 +18,9 @@ pub(crate) struct Catalog {
     pub records: BTreeMap<ObjectId, ObjectRecord>,
     /// The tables that its layers list. They get a record when they are retired.
     tables: BTreeSet<ObjectId>,
+    /// The record with [`ObjectId::WILDCARD_COUNTER`], and its epoch. It can outlast its removal, which
+    /// happens only once nothing protects it.
+    wildcard: Option<(Epoch, ObjectRecord)>,
 }
 
 /// Adds the remedy to an error that reports damage of the liveness index.
@@ -43,6 +46,11 @@ impl Catalog {
         }
         let mut scan = Scan::new(volume, &layers[unchanged_count..], None);
         while let Some((object_id, record)) = scan.read_next().await.map_err(suggest_repair)? {
+            if let Some(record) = record
+                && object_id.counter == ObjectId::WILDCARD_COUNTER
+            {
+                self.wildcard = Some((object_id.epoch, record));
+            }
             match record {
                 Some(record) => self.records.insert(object_id, record),
                 None => self.records.remove(&object_id),
@@ -56,6 +64,11 @@ impl Catalog {
 
     pub fn contains(&self, object_id: &ObjectId) -> bool {
         self.records.contains_key(object_id) || self.tables.contains(object_id)
+    }
+
+    /// Returns the record that applies to `object_id` if it has none of its own.
+    pub fn find_wildcard_record(&self, object_id: &ObjectId) -> Option<ObjectRecord> {
+        self.wildcard.filter(|(epoch, _)| object_id.epoch < *epoch).map(|(_, record)| record)
     }
 
     pub fn list_retired(&self) -> Vec<(ObjectId, ObjectRecord)> {

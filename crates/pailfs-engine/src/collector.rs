@@ -311,19 +311,24 @@ impl Volume {
         object: &ObjectInfo,
         store_time: SystemTime,
         catalog: &Catalog,
-        expiry: &LeaseExpiry,
+        protection: &Protection,
         is_abandoned: impl Fn(&ObjectId) -> bool,
     ) -> bool {
         if let Some(epoch) = parse_dormancy_key(&object.key) {
             return epoch < catalog.epoch;
         }
         match ObjectId::parse_key(&object.key, self.get_id()) {
-            Some(object_id) => !catalog.contains(&object_id) && is_abandoned(&object_id),
+            Some(object_id) => {
+                let wildcard_record = catalog.find_wildcard_record(&object_id);
+                !catalog.contains(&object_id)
+                    && is_abandoned(&object_id)
+                    && wildcard_record.is_none_or(|record| protection.allows_deletion(&record))
+            }
             None => {
                 [PROBE_PREFIX, RELEASE_PREFIX]
                     .iter()
                     .any(|prefix| is_random_key(&object.key, prefix))
-                    && !expiry.needs_marker(&object.key)
+                    && !protection.expiry.needs_marker(&object.key)
                     && store_time
                         .duration_since(object.modified_at)
                         .is_ok_and(|age| age > PROBE_LIFETIME)
@@ -392,7 +397,9 @@ impl Volume {
                 || protection.is_expired_segment(self, &object.key)
             {
                 report.retired_objects += 1;
-            } else if self.is_orphan(&object, store_time, &catalog, expiry, |id| id.epoch < epoch) {
+            } else if self
+                .is_orphan(&object, store_time, &catalog, &protection, |id| id.epoch < epoch)
+            {
                 report.orphaned_objects += 1;
             } else {
                 report.protected_bytes += record.and_then(|r| r.retired).map_or(0, |_| object.size);

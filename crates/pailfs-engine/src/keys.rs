@@ -35,6 +35,10 @@ pub(crate) const PIN_PREFIX: &str = "branches/";
 pub(crate) const SETTINGS_PREFIX: &str = "settings/";
 
 impl ObjectId {
+    /// The counter of no object. Its record stands for every object of an earlier epoch that has no record,
+    /// because it was missing during a reset commit.
+    pub const WILDCARD_COUNTER: u64 = u64::MAX;
+
     /// Returns the object's key inside the volume.
     pub fn format_key(&self, volume_id: VolumeId) -> String {
         let prefix = match self.kind {

@@ -186,10 +186,16 @@ fn find_garbage_object(world: &World, includes_probes: bool) -> Option<String> {
     let (manifest, records) = (&checker.head.manifest, &checker.head.records);
     let is_needed = |record| is_record_needed(&checker, record);
     let is_listed = |id: ObjectId| manifest.list_tables().any(|(table_id, _)| table_id == id);
+    let find_wildcard = |id: ObjectId| {
+        let wildcard = records.iter().find(|(key, _)| key.counter == ObjectId::WILDCARD_COUNTER);
+        wildcard.filter(|(key, _)| id.epoch < key.epoch).map(|(_, record)| record)
+    };
     let is_lease_key = |key: &str| key.starts_with("leases/") && !is_temporary_key(key);
     let lease_count = bucket.objects.keys().filter(|key| is_lease_key(key)).count();
     let garbage_key = bucket.objects.keys().find(|key| match checker.parse_key(key) {
-        Some(id) => !is_listed(id) && !records.get(&id).is_some_and(is_needed),
+        Some(id) => {
+            !is_listed(id) && !records.get(&id).or_else(|| find_wildcard(id)).is_some_and(is_needed)
+        }
         None if key.starts_with(crate::checker::SEGMENT_PREFIX) => true,
         None if is_lease_key(key) => lease_count > 1,
         // The current round's own probe has a recent timestamp.

@@ -139,13 +139,9 @@ impl Maintenance {
             state.check_failure()?;
             page.objects.retain(|object| {
                 protection.is_expired_segment(volume, &object.key)
-                    || volume.is_orphan(
-                        object,
-                        store_time,
-                        &liveness.catalog,
-                        &protection.expiry,
-                        |id| !pins.contains(id),
-                    )
+                    || volume.is_orphan(object, store_time, &liveness.catalog, protection, |id| {
+                        !pins.contains(id)
+                    })
             });
             drop(liveness);
 

@@ -6,7 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::Priority;
 
 use crate::format::{
-    ChunkRef, Entry, Envelope, Index, Key, LogIndex, Manifest, ObjectId, ObjectRecord, Usage,
+    ChunkRef, Entry, Envelope, Index, Key, LogIndex, Manifest, ObjectId, ObjectKind, ObjectRecord,
+    Usage,
 };
 use crate::index::Scan;
 use crate::{Error, Result, Version, Volume};
@@ -131,13 +132,21 @@ impl LivenessBuilder {
         Ok((object_id, ObjectRecord { live_bytes, retired: None, ..record }))
     }
 
-    /// Returns the records of the referenced objects, and retires every other listed object.
+    /// Returns the records of the referenced objects, and retires every other object. `head` is a manifest
+    /// of the writer that publishes them.
     pub async fn build_records(
         &self,
         volume: &Volume,
+        head: &Manifest,
     ) -> Result<(Vec<Entry<ObjectId, ObjectRecord>>, Usage)> {
         let mut records = BTreeMap::new();
-        for (&object_id, &size) in &self.listed_sizes {
+        let wildcard_id = ObjectId {
+            epoch: head.epoch,
+            writer_id: head.writer_id,
+            counter: ObjectId::WILDCARD_COUNTER,
+            kind: ObjectKind::Log,
+        };
+        for (&object_id, &size) in self.listed_sizes.iter().chain([(&wildcard_id, &0)]) {
             let known = self.known_records.get(&object_id).copied();
             let record = known.unwrap_or(create_record(size, FIRST_VERSION));
             let retired = record.retired.or(Some(ObjectRecord::LAYER_VERSION));

@@ -9,7 +9,8 @@
 //!   round of collection that began before it ends at its last read of the manifest. In format 1,
 //!   whose collectors may lack that check, it copies every chunk.
 //! - Every other listed object is recorded as retired, so leases, named snapshots and restore
-//!   points protect what they did before.
+//!   points protect what they did before. One more retired record stands for the missing objects, which
+//!   an operator can put back later.
 //! - After a lost manifest, the version and the epoch exceed all lost ones.
 //!
 //! A commit need not store any object, so only its writer's lease may show it once the manifest is

@@ -114,7 +114,8 @@ impl ResetBuilder<'_> {
         let log_objects: Vec<_> = self.new_objects.into_values().collect();
         let seal = |object: &Arc<LogObject>| (object.get_id(), self.uploader.seal_object(object).0);
         self.liveness.add_current_records(log_objects.iter().map(seal));
-        let (records, usage) = self.liveness.build_records(volume).await?;
+        let head = state.get_snapshot().get_manifest().clone();
+        let (records, usage) = self.liveness.build_records(volume, &head).await?;
         let store_objects = async {
             for object in &log_objects {
                 object.stored.wait().await;
