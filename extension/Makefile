@@ -40,9 +40,13 @@ RELEASE_DEFINES := -DEMBEDDED_BINARY_PATH='"$(EMBEDDED_BINARY)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
 OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*/*.cpp))
 BRIDGES := $(wildcard src/bridge.rs src/*/bridge.rs src/*/*/bridge.rs)
-# ThreadSanitizer must see the bridges' reference counting, so these objects override Cargo's.
+BRIDGE_OBJECTS := $(BRIDGES:%=$(BUILD)/generated/%.o)
+# ThreadSanitizer must see the bridges' reference counting and Rust's locks, so these objects override Cargo's.
 ifneq ($(findstring -fsanitize,$(CXXFLAGS)),)
-OBJECTS += $(BRIDGES:%=$(BUILD)/generated/%.o)
+OBJECTS += $(BRIDGE_OBJECTS)
+endif
+ifneq ($(findstring -fsanitize=thread,$(CXXFLAGS)),)
+OBJECTS += $(BUILD)/instrumented_rust.o
 endif
 LIBRARY_INPUTS := $(OBJECTS) $(RUST_LIBRARY)
 ifdef EMBEDDED_BINARY
@@ -90,9 +94,18 @@ $(BUILD)/%.o: cpp/%.cpp $(BRIDGES) $(DUCKDB_MARKER) | $(RUST_LIBRARY)
 	mkdir -p $(@D)
 	$(COMPILE) -Wall -Wno-deprecated-declarations $(INCLUDES) -MD -MP -c $< -o $@
 
-$(BUILD)/generated/%.o: $(RUST_LIBRARY)
+$(BRIDGE_OBJECTS): $(BUILD)/generated/%.o: $(RUST_LIBRARY)
 	mkdir -p $(@D)
 	$(COMPILE) $(INCLUDES) -c $(CARGO_OUTPUT)/cxxbridge/pailfs-extension/$*.cc -o $@
+
+# All Rust code, with the standard library, as one module whose atomic operations call ThreadSanitizer.
+# LLVM's pass instruments no other memory access, because no function has the attribute `sanitize_thread`.
+$(BUILD)/instrumented_rust.o: $(RUST_LIBRARY)
+	MAKEFLAGS= CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_DEBUG=line-tables-only \
+		cargo rustc --release --package pailfs-extension --target-dir $(BUILD)/cargo \
+		-- --emit=llvm-bc="$(abspath $(BUILD)/rust.bc)" -C codegen-units=1
+	"$$(MAKEFLAGS= rustc --print target-libdir)/../bin/gcc-ld/ld.lld" --relocatable --lto-newpm-passes='function(tsan)' \
+		$(BUILD)/rust.bc -o $@
 
 # An empty library whose long name the loader replaces with the host's path.
 $(BUILD)/placeholder.so:

@@ -92,7 +92,7 @@ private:
 	DatabaseInstance &instance;
 	weak_ptr<DatabaseInstance> weak_instance;
 	mutable shared_ptr<DatabaseInstance> retained_instance;
-	// Whether `retained_instance` is set. Both flags are atomic, since ThreadSanitizer misses Rust's `host_lock`.
+	// Whether `retained_instance` is set. Rust's `host_lock` orders the accesses to both flags.
 	mutable atomic<bool> is_instance_retained {false};
 	mutable atomic<bool> is_close_deferred {false};
 	unordered_map<string, Value> options;

@@ -122,7 +122,7 @@ private:
 	atomic<idx_t> logged_index_bytes {0};
 	// The memory of all indexes of the instance, before the WAL's first commit.
 	atomic<idx_t> checkpointed_index_memory {0};
-	// Taken under the leader's permit, whose order ThreadSanitizer does not see.
+	// Taken under the leader's permit.
 	mutex members_lock;
 	// The waiting commits that are not in `group` yet. They can leave without the leader's permit.
 	vector<Member *> queued_members;
