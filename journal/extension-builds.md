@@ -34,7 +34,7 @@ into an absolute file path, so its recipe uses `from_connection`.
 ## Sanitizers
 
 Only the extension's C++ is instrumented. A fault inside DuckDB or Rust is seen only at an intercepted call, and
-ThreadSanitizer ignores those calls.
+ThreadSanitizer ignores those calls. It now also [sees Rust's atomic operations](rust-under-thread-sanitizer.md), which it did not in the runs below.
 
 - **AddressSanitizer** reported nothing in 171 tests. Two failed on their RSS limit, which the script now excludes. Four
   more failed in a checkout that was rebased during the run. They passed on a new build, among 44 tests with the
