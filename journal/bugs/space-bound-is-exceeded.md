@@ -13,6 +13,10 @@ a checkpoint. The test then passed, but only because the garbage had become live
 bucket grew from 66.7 to 70.9 MB, for 8.0 MB of data, and shrank only after a second checkpoint. A fix must also publish the truncation, and
 needs a checkpoint without a commit, which DuckDB skips while the WAL is empty.
 
+**Not built.** A request that discards the unsynced chunks of the freed blocks. Another transaction can allocate such a block at once, so the
+request would have to hold DuckDB's block lock until the daemon has applied it, after that block's pending writes. A mistake there loses
+committed rows, and the fault costs only space.
+
 ## Very compressible blocks
 
 **Symptom.** With blocks of 16 KiB, the bucket had 2.17 to 2.20 times the live bytes.
