@@ -2,9 +2,11 @@
 
 import math
 import os
+from collections import Counter
 
 import pytest
 
+import pailfs
 from e2e.commands import (
     export_files,
     generate_database_bytes,
@@ -173,6 +175,40 @@ def test_lower_retention_makes_room_for_a_writer_that_cannot_collect(
     store.add_rule("pause", client="writer", method="PUT")
     run_successfully("retention", full_url, "0s")
     assert store.get_usage().stored_bytes < max_bytes
+
+
+def test_lower_retention_collects_again_once_a_lease_has_ended(
+    store, full_url, quota, start_reader
+):
+    max_bytes, quota.max_bytes, handle_request = quota.max_bytes, math.inf, quota.handle
+    oldest_version = min(point["version"] for point in pailfs.history(full_url))
+    start_reader(f"--at-version={oldest_version}").kill()
+    quota.max_bytes = max_bytes
+
+    def end_lease_after_collection(request):
+        is_race = request.method == "PUT" and "if-none-match" in map(str.lower, request.headers)
+        if is_race and "/probes/" in request.path and not store.list_objects("volume/history/"):
+            for key in store.list_objects("volume/leases/"):
+                store.delete_object(key)
+        return handle_request(request)
+
+    quota.handle = end_lease_after_collection
+    assert run_successfully("retention", full_url, "0s").startswith("retention 0s")
+
+
+def test_lower_retention_does_not_wait_for_probes_on_a_full_disk(full_url, quota):
+    """Unlike a quota, a full disk is retried. A request is repeated over 150 times in 30 s."""
+    handle_request, refusal_counts = quota.handle, Counter()
+
+    def refuse_as_full_disk(request):
+        if (reply := handle_request(request)) is not QUOTA_ERROR:
+            return reply
+        refusal_counts[request.path, request.body] += "/probes/" in request.path
+        return build_s3_error(507, "XMinioStorageFull")
+
+    quota.handle = refuse_as_full_disk
+    assert run_successfully("retention", full_url, "0s").startswith("retention 0s")
+    assert 0 < max(refusal_counts.values()) < 100
 
 
 def test_retention_that_frees_nothing_names_the_remedy(full_url):

@@ -359,7 +359,12 @@ impl Volume {
         dry_run: bool,
     ) -> Result<CollectionReport> {
         let read_in_order = async {
-            let store_time = match self.store.read_store_time().await {
+            let probe_result = tokio::select! {
+                biased;
+                result = self.store.read_store_time() => result,
+                error = self.store.wait_until_full() => Err(error),
+            };
+            let store_time = match probe_result {
                 // A full store accepts no probe. With an early time, no lease expires, and only
                 // this machine's monotonic clock ages the history.
                 Err(error) if error.may_mean_full_store() => SystemTime::UNIX_EPOCH,

@@ -84,7 +84,16 @@ impl Volume {
         retention: Duration,
         change: impl Fn(&mut Manifest) -> Result<()>,
     ) -> Result<Manifest> {
-        self.collect_with_max_retention(retention, false).await?;
-        retry_until_space_is_free(|| self.change_settings(&change)).await
+        let collect = || Box::pin(self.collect_with_max_retention(retention, false));
+        collect().await?;
+        retry_until_space_is_free(|| async {
+            let result = self.change_settings(&change).await;
+            // The first deletes can have made room for a reader to advance the lease that protects the rest.
+            if result.as_ref().is_err_and(Error::is_out_of_space) {
+                collect().await?;
+            }
+            result
+        })
+        .await
     }
 }

@@ -59,7 +59,8 @@ impl Volume {
             self.store_settings_copy(&current).await?;
             return Ok(current);
         }
-        let probe = async { Ok(self.store.probe_conditional_writes().await?) };
+        let wait_until_full = self.store.wait_until_full();
+        let probe = async { Ok(self.store.probe_conditional_writes_until(wait_until_full).await?) };
         let result = match try_join(probe, self.check_rollback(&current)).await {
             Ok(_) => self.replace_settings(current, etag, change).await,
             Err(error) => Err(error),

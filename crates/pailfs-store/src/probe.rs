@@ -157,8 +157,21 @@ impl Store {
     /// Races conditional writes, and fails unless exactly one of them wins. Repeats the races while
     /// throttling or failures leave them inconclusive.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
+        self.probe_conditional_writes_until(std::future::pending()).await
+    }
+
+    /// Like [`Self::probe_conditional_writes`], but fails with the result of `failure` if that comes first.
+    pub async fn probe_conditional_writes_until(
+        &self,
+        failure: impl Future<Output = StoreError>,
+    ) -> Result<()> {
         let (probe, mut keys) = (self.with_probe_writes(), Vec::new());
-        let result = probe.with_opening_policy().repeat_rounds(&mut keys).await;
+        let opening_probe = probe.with_opening_policy();
+        let result = tokio::select! {
+            biased;
+            result = opening_probe.repeat_rounds(&mut keys) => result,
+            error = failure => Err(error),
+        };
         // A delete between two rounds would use up a low request rate.
         probe.start_probe_delete(keys);
         if result.is_err() {
