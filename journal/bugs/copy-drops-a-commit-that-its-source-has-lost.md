@@ -34,6 +34,7 @@ If the source lost a log object instead, its `restore` was an ordinary commit, w
 it is gone by then. A field of the manifest: format 1 has none, and an earlier release's writer drops it.
 
 **Limit.** An earlier release's `restore` records nothing, and a `lineage` that is unreadable counts as empty.
+`test_backup_keeps_a_commit_whose_damage_an_earlier_release_has_replaced` is the expected failure.
 
 **Cost.** `restore` downloads the dropped chunks while it is the writer, besides the restored ones. `copy` makes one or two more GETs.
 

@@ -48,5 +48,6 @@ machines' wall clocks, so the original can be refused too, for example if its la
 **Rejected.** Refusing every such record: it would stop all scheduled backups at the upgrade, and teach their owners to add `--replace`.
 
 **Still open.** A byte copy with a later commit of its own is accepted by that repeat. Nothing stored distinguishes it from the original.
+`test_changed_byte_copy_does_not_revert_the_backup_of_an_earlier_release` is the expected failure.
 
 **Test.** `test_older_byte_copy_does_not_revert_the_backup_of_an_earlier_release`.

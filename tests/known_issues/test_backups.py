@@ -1,5 +1,7 @@
 """Backups, replicas and branches that lack the evidence to refuse a wrong version."""
 
+import shutil
+
 import pytest
 
 import pailfs
@@ -17,6 +19,7 @@ from e2e.support import count_rows, read_bucket, wait_until, write_file
 from e2e.test_copy_safety import import_version
 from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 from testkit.mount import run_pailfs
+from testkit.programs import get_first_format_2_binary
 
 pytestmark = [KNOWN_ISSUE, pytest.mark.emulator_only]
 
@@ -95,6 +98,39 @@ def test_backup_keeps_a_commit_whose_damage_was_not_verified(store, url, tmp_pat
     result = run_pailfs("copy", url, current_url)
     report_symptom_if(result.returncode == 0, "the backup has lost the only intact copy")
     assert "was damaged" in result.stderr
+
+
+@pytest.mark.requires("previous-release")
+@pytest.mark.format_2
+def test_backup_keeps_a_commit_whose_damage_an_earlier_release_has_replaced(store, url, tmp_path):
+    """That release records no lost commits."""
+    import_generated_file(url, tmp_path, 8)
+    run_successfully("snapshot", "create", url, "older")
+    older_keys = set(list_log_keys(store))
+    (path := tmp_path / "x.duckdb").write_bytes(generate_database_bytes(8, seed=7))
+    run_successfully("import", path, url, "--replace")
+    run_successfully("copy", url, backup_url := store.get_url("backup"))
+    for key in set(list_log_keys(store)) - older_keys:
+        store.delete_object(key)
+    run_pailfs("restore", url, "older", binary=get_first_format_2_binary()).check_returncode()
+    result = run_pailfs("copy", url, backup_url)
+    report_symptom_if(result.returncode == 0, "the backup has lost the only intact copy")
+    assert "was damaged" in result.stderr
+
+
+@pytest.mark.requires("previous-release")
+@pytest.mark.format_2
+def test_changed_byte_copy_does_not_revert_the_backup_of_an_earlier_release(url, tmp_path):
+    """That release records only the source's volume id."""
+    original_url = (tmp_path / "original").as_uri()
+    import_version(original_url, tmp_path, seed=0)
+    byte_copy_url = shutil.copytree(tmp_path / "original", tmp_path / "copy").as_uri()
+    import_version(original_url, tmp_path, seed=1)
+    run_pailfs("copy", original_url, url, binary=get_first_format_2_binary()).check_returncode()
+    import_version(byte_copy_url, tmp_path, seed=2)
+    result = run_pailfs("copy", byte_copy_url, url)
+    report_symptom_if(result.returncode == 0, "the backup has lost a commit")
+    assert "--replace" in result.stderr
 
 
 @pytest.mark.without_history

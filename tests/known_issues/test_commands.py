@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import threading
 from contextlib import suppress
 from pathlib import Path
 from textwrap import dedent
@@ -12,17 +13,19 @@ import pytest
 from e2e.commands import (
     generate_database_bytes,
     get_status,
+    import_generated_file,
     run_program,
     run_successfully,
     start_command,
     start_program,
 )
-from e2e.support import write_file
+from e2e.support import wait_until, write_file
 from known_issues.symptoms import (
     KNOWN_ISSUE,
     check_result,
     report_symptom_if,
 )
+from testkit.aws_mocks import MockServer, build_s3_error, forward_request
 from testkit.mount import Mount, get_pailfs_binary, get_previous_release_binary, run_pailfs
 from testkit.programs import get_first_format_2_binary
 from testkit.store import Store
@@ -144,6 +147,31 @@ def test_writer_opens_beside_an_unreadable_summary(store, url, source_path, clea
     with suppress(subprocess.TimeoutExpired):
         process.wait(15)
     check_result(process.returncode, expected=0, symptom=None)
+
+
+@pytest.mark.parametrize("key", ["manifest", "snapshots/", "logs/"])
+def test_repair_names_an_object_that_is_damaged_on_the_drives(store, url, cleanup, tmp_path, key):
+    """MinIO gives the same reply while too many of the object's drives are offline."""
+    import_generated_file(url, tmp_path, 8)
+    run_successfully("snapshot", "create", url, "name")
+    has_refused = threading.Event()
+
+    def handle_request(request):
+        if request.method == "GET" and f"/{key}" in request.path:
+            has_refused.set()
+            return build_s3_error(503, "SlowDownRead")
+        return forward_request(request, store.get_endpoint())
+
+    variable = f"AWS_ENDPOINT_URL={cleanup.enter_context(MockServer(handle_request)).endpoint}"
+    command = ["env", variable, get_pailfs_binary(), "repair", url]
+    process = start_program(cleanup, *command)
+    wait_until(has_refused.is_set)
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(25)
+    report_symptom_if(process.returncode is None, "repair waits as in an outage")
+    error = process.stderr.read()
+    report_symptom_if("the store is unreachable" in error.splitlines()[-1], error)
+    assert "pailfs restore" in error or "pailfs snapshot delete" in error
 
 
 def test_import_refuses_a_writer_that_checks_for_a_rollback(store, url, source_path, cleanup):

@@ -1,10 +1,13 @@
 """Selections by time that miss a commit."""
 
+from datetime import UTC, datetime, timedelta
+
 import pytest
 
 import pailfs
 from e2e.commands import export_files, import_generated_file, run_successfully
 from e2e.support import wait_until, write_file
+from e2e.test_copy_safety import import_version
 from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
 from testkit.mount import run_pailfs
 
@@ -20,6 +23,20 @@ def test_age_ignores_a_step_of_the_clock_of_the_store(store, url, tmp_path):
     result = run_pailfs("verify", url, "--at=1h")
     report_symptom_if(result.returncode == 0, "a version is selected before the volume existed")
     assert "no restore point at or before" in result.stderr
+
+
+@pytest.mark.emulator_only
+def test_time_ignores_the_clock_of_a_writer_whose_first_listing_fails(store, url, tmp_path):
+    """The store's clock shows 1 h ahead at the first commit, and 3 h at the second."""
+    store.set_clock_offset(60 * 60)
+    older_files = import_version(url, tmp_path, seed=0)
+    store.set_clock_offset(3 * 60 * 60)
+    with store.add_rule("error", operation="ListObjects", key_contains="manifest", status=403):
+        newer_files = import_version(url, tmp_path, seed=1)
+    at = (datetime.now(UTC) + timedelta(hours=2.5)).isoformat()
+    files = export_files(url, tmp_path / "out", "--at", at)
+    report_symptom_if(files == newer_files, "a later commit is selected")
+    assert files == older_files
 
 
 def test_restore_point_has_the_commits_from_before_its_time(store, url, start_mount, tmp_path):
