@@ -64,6 +64,8 @@ pub enum FailureKind {
     /// The credentials are wrong or lack a permission. Without the permission to list, S3 also
     /// gives this reply for a key that does not exist.
     AccessDenied,
+    /// Like `AccessDenied`, for expired keys whose replacement is being loaded.
+    PendingKeys,
     /// The store lacks space, or a quota of bytes or objects is exhausted.
     OutOfSpace,
     /// This process lacks descriptors or memory for the request, which says nothing about the store.
@@ -136,7 +138,10 @@ impl StoreError {
 
     /// See [`FailureKind::AccessDenied`].
     pub fn is_access_denied(&self) -> bool {
-        self.get_failure_kind() == Some(FailureKind::AccessDenied)
+        matches!(
+            self.get_failure_kind(),
+            Some(FailureKind::AccessDenied | FailureKind::PendingKeys)
+        )
     }
 
     /// Whether the error counts as throttling, but can also mean an outage, and so is not waited for

@@ -15,6 +15,7 @@ use crate::health::Health;
 use crate::key_pacer::{KeyPacer, WrittenKeys};
 use crate::limiter::{Limiter, LimiterPermit};
 use crate::progress::{CallProgress, Direction};
+use crate::remote::credential_cache::LOAD_TIMEOUT;
 use crate::window::{LinkState, Queue, WindowPermit};
 use crate::{
     FailureKind, LatencyHistogram, Platform, Priority, Result, SharedPriority, StoreError,
@@ -196,7 +197,13 @@ impl Executor {
             let is_maintenance = call.priority.get_current() == Priority::Background
                 && policy.timeout == Duration::MAX;
             let call_timeout = match error {
-                StoreError::Rejected(_) if !policy.retry_rejections => return Err(error),
+                StoreError::Rejected(_) if !policy.retry_rejections => {
+                    if error.get_failure_kind() != Some(FailureKind::PendingKeys) {
+                        return Err(error);
+                    }
+                    // A start without initial keys waits as long for their provider.
+                    LOAD_TIMEOUT
+                }
                 _ if error.is_permanent_refusal() && !is_maintenance => return Err(error),
                 _ if self.extends_timeout(&error) => policy.timeout.max(MIN_THROTTLING_TIMEOUT),
                 _ => policy.timeout,
