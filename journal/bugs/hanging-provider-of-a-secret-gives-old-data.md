@@ -6,8 +6,8 @@
 
 **Cause.** The refused request waited for the provider until its own timeout, which counted as a request without a reply, and so as an outage.
 
-**Fix.** After 4 s, the request returns the store's refusal. The load continues in its own task. No other request waits for a provider.
+**Fix.** After 1 s, the request fails with a denial of access. The load continues in its own task. No other request waits for a provider.
 
-**Cost.** An attach whose secret has already expired fails if the provider takes over 4 s. That limit was 6 s.
+**Failed attempt.** A wait of 4 s fixed the polls, which have no duplicates. Every other request gets one each 2 s, so one was always in flight, and the attempt still timed out.
 
 **Test.** `test_expired_secret_is_a_refusal_while_its_provider_hangs` in `tests/e2e/test_secrets.py`.

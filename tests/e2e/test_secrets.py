@@ -1,6 +1,7 @@
 """A DuckDB secret whose scope matches the volume is used, or refused by name."""
 
 import json
+import time
 from pathlib import Path
 
 import duckdb
@@ -8,6 +9,7 @@ import pytest
 
 import pailfs
 from e2e.daemons import run_status_listing
+from e2e.support import FRESHNESS_BOUND_SECONDS
 from extension.attachments import get_status
 from testkit.aws_mocks import MockServer, TokenService, build_s3_error
 from testkit.store_processes import ACCESS_KEY, SECRET_KEY
@@ -163,10 +165,50 @@ def test_expired_secret_is_a_refusal_while_its_provider_hangs(
         connection.execute(f"ATTACH 'pailfs:{url}?max_staleness=0' AS db")
         del tokens.expiry_by_token["initial"]
         try:
-            with pytest.raises(duckdb.IOException, match="newest version: access denied"):
+            with pytest.raises(duckdb.IOException, match=r"newest version: .* have expired"):
                 connection.execute("FROM db.items")
         finally:
             (tmp_path / "keys").unlink()
+        connection.close()
+
+
+@pytest.mark.emulator_only
+def test_attach_with_an_expired_secret_waits_for_a_slow_provider(
+    url, writer, connection, tokens, monkeypatch, tmp_path
+):
+    command = f"sh -c 'sleep 7; cat {tmp_path}/keys'"
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = {command}\n")
+    with MockServer(tokens.handle_store_request) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        connection.execute(f"ATTACH 'pailfs:{url}' AS db")
+        assert connection.execute("FROM db.items").fetchall() == [(0,)]
+        connection.close()
+
+
+@pytest.mark.emulator_only
+def test_outage_does_not_undo_the_expiry_of_a_secret(
+    store, url, writer, connection, tokens, monkeypatch, tmp_path
+):
+    [provider_token] = tokens.expiry_by_token
+    tokens.expiry_by_token["initial"] = tokens.expiry_by_token[provider_token]
+    (tmp_path / "config").write_text("[default]\ncredential_process = false\n")
+    has_outage = False
+
+    def handle_request(request):
+        if has_outage:
+            return build_s3_error(500, "InternalError")
+        return tokens.handle_store_request(request)
+
+    with MockServer(handle_request) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        connection.execute(f"ATTACH 'pailfs:{url}?idle_timeout=3600' AS db")
+        del tokens.expiry_by_token["initial"]
+        with pytest.raises(duckdb.IOException, match="have expired"):
+            connection.execute("SELECT pailfs_hold_snapshot('db', NULL, 0)")
+        has_outage = True
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        with pytest.raises(duckdb.IOException, match="have expired"):
+            connection.execute("FROM db.items")
         connection.close()
 
 

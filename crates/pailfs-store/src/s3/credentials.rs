@@ -41,6 +41,8 @@ pub(super) struct SigningKeys {
     cache: Arc<OnceLock<CredentialCache<Credentials>>>,
     /// Held by the task that fills `cache`.
     load_lock: Arc<Mutex<()>>,
+    /// The error of the first such task that has failed.
+    load_error: Arc<OnceLock<StoreError>>,
 }
 
 impl SigningKeys {
@@ -50,6 +52,7 @@ impl SigningKeys {
             providers: ProviderChain { settings: settings.clone(), clock },
             cache: Arc::default(),
             load_lock: Arc::default(),
+            load_error: Arc::default(),
         };
         if keys.initial_keys.is_none() {
             let cache = CredentialCache::load(keys.providers.clone()).await?;
@@ -76,15 +79,23 @@ impl SigningKeys {
         }
         let guard = self.load_lock.clone().lock_owned().await;
         let (cache, providers) = (self.cache.clone(), self.providers.clone());
+        let load_error = self.load_error.clone();
         let task = tokio::spawn(async move {
             let _guard = guard;
             if cache.get().is_none() {
-                let loaded = CredentialCache::load(providers).await?;
+                let loaded = CredentialCache::load(providers).await.inspect_err(|error| {
+                    load_error.get_or_init(|| error.clone());
+                })?;
                 cache.get_or_init(|| loaded);
             }
             Ok(())
         });
         task.await.map_err(|error| StoreError::Rejected(error.to_string().into()))?
+    }
+
+    /// Returns the first error of [`Self::start_providers`], even if its caller had stopped waiting.
+    pub fn find_load_error(&self) -> Option<&StoreError> {
+        self.load_error.get()
     }
 
     /// Schedules a reload of the providers' keys. A denial does not replace the initial keys, because

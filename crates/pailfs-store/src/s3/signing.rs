@@ -29,13 +29,13 @@ use super::endpoint::{Addressing, parse_region};
 use super::session::{Session, SessionCache, parse_credentials};
 use super::settings::Settings;
 use crate::remote::{classify_status, parse_element};
-use crate::{Result, StoreError, VolumeUrl};
+use crate::{Failure, FailureKind, Result, StoreError, VolumeUrl};
 
 /// A request is sent again at most once for each kind of [`Correction`].
 const MAX_CORRECTIONS: usize = 3;
-/// How long a refused request waits for the keys that replace the initial ones. It is below every
-/// `reply_timeout`, which would turn the store's refusal into evidence of an outage.
-const PROVIDER_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a refused request waits for the keys that replace the initial ones. It is below the interval of a
+/// request's duplicates: an attempt that always has one in flight times out, which is evidence of an outage.
+const PROVIDER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The error codes for temporary keys that have expired.
 const EXPIRY_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
@@ -207,21 +207,24 @@ impl SigningService {
                     tracing::info!(%region, "the bucket is in another region; using that one");
                     *self.region.lock() = region;
                 }
-                (refusal, Some(Correction::Keys)) => {
-                    let load = timeout(PROVIDER_TIMEOUT, self.credentials.start_providers());
-                    let Ok(result) = load.await else { return Ok(refusal) };
-                    result.map_err(|error| {
-                        let message =
-                            format!("the keys of the DuckDB secret have expired: {error}");
-                        HttpError::new(
-                            HttpErrorKind::InvalidRequest,
-                            StoreError::Rejected(message.into()),
-                        )
-                    })?;
-                }
+                (_, Some(Correction::Keys)) => self.replace_initial_keys().await?,
             }
         }
         Ok(self.send_signed(request, session).await?.0)
+    }
+
+    /// Fails with a denial of access, which a later outage does not undo.
+    async fn replace_initial_keys(&self) -> std::result::Result<(), HttpError> {
+        let result = timeout(PROVIDER_TIMEOUT, self.credentials.start_providers()).await.ok();
+        let (kind, cause) =
+            match result.or_else(|| self.credentials.find_load_error().cloned().map(Err)) {
+                Some(Ok(())) => return Ok(()),
+                Some(Err(error)) => (FailureKind::AccessDenied, error.to_string()),
+                None => (FailureKind::PendingKeys, "their provider has not answered".into()),
+            };
+        let message = format!("the keys of the DuckDB secret have expired: {cause}");
+        let error = StoreError::Rejected(Failure::new(kind, message));
+        Err(HttpError::new(HttpErrorKind::InvalidRequest, error))
     }
 
     /// Names no mode, so the session is read-only only if the credentials allow no other.
