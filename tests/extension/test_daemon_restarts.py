@@ -234,6 +234,23 @@ def test_restart_does_not_extend_the_timeout_of_a_superseded_snapshot(attach, sq
         fetch_row(transaction, CHECK_ROWS)
 
 
+def test_snapshot_that_an_outage_has_extended_outlives_its_daemon(store, attach, sql_writer):
+    """The timeout of the superseded snapshot ends in the outage, while the reader is idle."""
+    lease_seconds = 30
+    reader = attach("reader", idle_timeout=1, mount_options=f"--lease-duration={lease_seconds}s")
+    transaction = begin_transaction(reader)
+    drop_table(sql_writer, reader)
+    # The reader records the supersession before its next advance.
+    wait_for_writer(reader, sql_writer.execute("INSERT INTO items VALUES (1)"))
+    daemon_pid = get_daemon_pid(reader)
+    with store.add_rule("reset", client="reader"):
+        time.sleep(lease_seconds * 7 / 6 + 1)
+    kill_process(daemon_pid)
+    # The second daemon has not reopened the snapshot.
+    kill_process(get_daemon_pid(reader))
+    assert fetch_row(transaction, CHECK_ROWS) == (ROW_COUNT,)
+
+
 def test_stored_versions_are_reopened_by_version(url, attach, sql_writer):
     sql_writer.close()
     run_successfully("retention", url, "--min-age=1h")

@@ -171,7 +171,8 @@ pub enum Request {
     },
     /// Returns the version of the writer's last sync, as a `u64`.
     GetVersion,
-    /// Returns only with an error: the permanent failure of the writer.
+    /// Returns only with an error: the permanent failure of the writer. Until then, a reader's daemon
+    /// sends each change of its [`StoreState`].
     WaitForFailure,
     /// Publishes the writer's pending names, and releases its lease.
     CloseWriter,
@@ -212,8 +213,10 @@ pub enum Request {
     /// Retains the newest snapshot below this version that a client has had, while the store is
     /// unreachable. Returns an `Option<SnapshotInfo>`.
     OpenUsedSnapshot(u64),
+    /// Reports that an earlier daemon has found the store unreachable until this [`crate::read_clock`] time.
+    RecordOutage(Duration),
     /// Retains the snapshot that an earlier daemon had open. Returns its [`SnapshotInfo`], or fails
-    /// with [`ErrorKind::SnapshotExpired`] if that daemon's lease no longer protects it.
+    /// with [`ErrorKind::SnapshotExpired`] if that daemon's lease no longer protects it, and no outage is recent.
     ReopenSnapshot {
         /// The version of the snapshot.
         version: u64,
@@ -385,8 +388,6 @@ pub struct Freshness {
     pub is_awaiting_first_copy: bool,
     /// Whether the store answers requests.
     pub is_reachable: bool,
-    /// Whether the store has refused a poll, and has answered no read since.
-    pub is_refused: bool,
     /// For how long the requests to an unreachable store have been failing.
     pub failure_duration: Duration,
     /// Whether that is an outage, which suspends the freshness bound.
@@ -438,6 +439,15 @@ pub struct SnapshotInfo {
     pub files: Vec<FileInfo>,
     /// Lets another daemon reopen the snapshot.
     pub source: SnapshotSource,
+}
+
+/// What a reader must know about the store after its daemon's death.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreState {
+    /// Whether the store has denied a poll, and has answered no read since.
+    pub is_access_denied: bool,
+    /// The [`crate::read_clock`] time until which the store was last unreachable. `Duration::MAX` while it is.
+    pub unreachable_until: Option<Duration>,
 }
 
 /// The manifest through which a daemon reads a snapshot, and the lease that protects it.

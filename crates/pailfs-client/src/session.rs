@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -13,7 +12,7 @@ use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::connection_pool::{Call, ConnectionPool};
 use crate::daemon_requests::end_session;
 use crate::pending_writes::PendingWrites;
-use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
+use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request, StoreState};
 use crate::thread_check::{check_start_of_wait, check_thread_wait};
 use crate::writer_group::GroupMembership;
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
@@ -43,7 +42,7 @@ pub struct Session {
     control: Connection,
     failure_reception: Mutex<()>,
     /// The last value that the daemon has sent on `control`.
-    is_access_denied: AtomicBool,
+    store_state: Mutex<StoreState>,
     pool: ConnectionPool,
     pending_writes: PendingWrites,
     /// Once set, every call fails with it.
@@ -78,7 +77,7 @@ impl Session {
             process_id: std::process::id(),
             control,
             failure_reception: Mutex::default(),
-            is_access_denied: AtomicBool::new(false),
+            store_state: Mutex::default(),
             pool: ConnectionPool::new(),
             pending_writes: PendingWrites::default(),
             failure: OnceLock::new(),
@@ -107,17 +106,16 @@ impl Session {
             let _guard = self.failure_reception.lock();
             while self.failure.get().is_none() && self.control.is_readable() {
                 let reply = self.control.receive_reply(&mut [], &|_| Ok(()));
-                let is_denied = reply.flatten().map_err(|error| self.record_failure(error))?;
-                self.is_access_denied.store(is_denied, SeqCst);
+                let state = reply.flatten().map_err(|error| self.record_failure(error))?;
+                *self.store_state.lock() = state;
             }
         }
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
-    /// Whether the store has denied a reader daemon's poll, and has answered no read since. Once the
-    /// session has failed, this is the daemon's last state, even if this process was paused until then.
-    pub fn is_access_denied(&self) -> bool {
-        self.is_access_denied.load(SeqCst)
+    /// Once the session has failed, this is the daemon's last state, even if this process was paused until then.
+    pub fn get_store_state(&self) -> StoreState {
+        *self.store_state.lock()
     }
 
     /// Ends the session, unless it has ended. Returns its first failure, which all later calls

@@ -48,6 +48,13 @@ impl Snapshot {
     pub fn encode_manifest(&self) -> Bytes {
         self.get_manifest().encode()
     }
+
+    /// Like [`Self::detach_from_lease`], for the version of `source`.
+    pub fn reopen_without_lease(&self, source: &ReopenSource<'_>) -> Result<Self> {
+        let (volume, term) = (self.get_volume(), self.get_lease_term().map(LeaseTerm::detach));
+        let manifest = volume.accept_manifest(source.decode_manifest()?)?;
+        Ok(Self::new_with_lease(volume, manifest, &Arc::default(), term))
+    }
 }
 
 impl ReopenSource<'_> {

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 use pailfs_client::Result;
 use pailfs_client::protocol::{
-    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, ReaderReport, Request, ScannedFile, decode_frame_prefix,
-    decode_message, encode_frame,
+    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, ReaderReport, Request, ScannedFile, StoreState,
+    decode_frame_prefix, decode_message, encode_frame,
 };
 use pailfs_engine::detect_miss;
-use pailfs_vfs::{Client, Role};
+use pailfs_vfs::Client;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use serde::Serialize;
@@ -165,12 +165,11 @@ impl Connection {
                 }));
                 receiver.await.map_err(io::Error::other)?
             } else {
-                let reports_denials = matches!(request, Request::WaitForFailure)
-                    && matches!(server.get_role(), Some(Role::Reader(_)));
+                let reports_state = matches!(request, Request::WaitForFailure);
                 tokio::select! {
                     biased;
                     reply = run_request(server, session, request, payload) => reply,
-                    result = self.wait_for_end(server, reports_denials) => return result,
+                    result = self.wait_for_end(server, reports_state) => return result,
                 }
             };
             if server.get_platform().has_ended() {
@@ -180,21 +179,27 @@ impl Connection {
         }
     }
 
-    /// Returns at the end of the stream, since a client sends nothing before its reply. With `reports_denials`,
-    /// sends each change of the store's denial of polls. A client can read those after this process's death.
-    async fn wait_for_end(&mut self, server: &Server, reports_denials: bool) -> io::Result<()> {
-        if !reports_denials {
+    /// Returns at the end of the stream, since a client sends nothing before its reply. With `reports_state`, a
+    /// reader sends each change of its [`StoreState`]. A client can read those after this process's death.
+    async fn wait_for_end(&mut self, server: &Server, reports_state: bool) -> io::Result<()> {
+        let subscribe = || Some(server.get_snapshots().ok()?.subscribe_to_outages());
+        let Some(mut outages) = reports_state.then(subscribe).flatten() else {
             return self.0.fill_buf().await.map(drop);
-        }
+        };
         let mut denials = server.config.volume.get_store().subscribe_to_denials();
-        let mut is_denied = false;
+        let mut sent_state = StoreState::default();
         loop {
+            let is_access_denied = denials.borrow_and_update().is_poll_denied;
+            let state =
+                StoreState { is_access_denied, unreachable_until: *outages.borrow_and_update() };
+            if std::mem::replace(&mut sent_state, state) != state {
+                self.send_reply(Ok(state).into()).await?;
+            }
             tokio::select! {
                 result = self.0.fill_buf() => return result.map(drop),
-                true = async { denials.wait_for(|new| new.is_poll_denied != is_denied).await.is_ok() } => {}
+                Ok(()) = denials.changed() => {}
+                Ok(()) = outages.changed() => {}
             }
-            is_denied = !is_denied;
-            self.send_reply(Ok(is_denied).into()).await?;
         }
     }
 }
@@ -245,6 +250,7 @@ async fn run_request(
         Request::WaitForPreloads { timeout } => wait_for_preloads(server, timeout).await.into(),
         Request::OpenSnapshot => reader::open_snapshot(server, session).into(),
         Request::OpenUsedSnapshot(end) => reader::open_used_snapshot(server, session, end).into(),
+        Request::RecordOutage(time) => reader::record_outage(server, time).into(),
         Request::ReopenSnapshot { version, source } => {
             reader::reopen_snapshot(server, session, version, &source).await.into()
         }

@@ -57,7 +57,6 @@ fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Durati
         first_version: (!directory.is_replacing_series()).then_some(directory.first_version.0),
         is_awaiting_first_copy: snapshots.is_awaiting_first_copy(),
         is_reachable: snapshots.get_reader().is_store_reachable(),
-        is_refused: server.config.volume.get_store().find_poll_refusal().is_some(),
         failure_duration: snapshots.get_reader().get_failure_duration(),
         has_outage: snapshots.get_reader().has_outage(),
         follower_outage_age: follower_outage.map(|outage| now - outage.polled_at),
@@ -133,6 +132,10 @@ pub(crate) fn open_used_snapshot(
     let Some(version) = snapshots.find_used_version(Version(end_version)) else { return Ok(None) };
     let directory = snapshots.get_snapshot(version).map_err(convert_error)?;
     insert_snapshot(server, session, directory).map(Some)
+}
+
+pub(crate) fn record_outage(server: &Server, unreachable_until: Duration) -> Result<()> {
+    server.get_snapshots().map(|snapshots| snapshots.record_outage(unreachable_until))
 }
 
 pub(crate) async fn reopen_snapshot(

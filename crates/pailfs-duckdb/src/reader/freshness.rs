@@ -289,7 +289,6 @@ mod tests {
             first_version: Some(0),
             is_awaiting_first_copy: false,
             follower_outage_age: None,
-            is_refused: false,
             failed_poll_age: (!is_reachable).then_some(Duration::ZERO),
             staleness: vec![(7, Duration::from_secs(staleness))],
             lease_remaining: Some(Duration::from_secs(100)),

@@ -10,6 +10,8 @@ use pailfs_client::opening::OpenProgress;
 pub(super) struct RestartLog {
     /// Whether an open has been refused since the last session began. An outage must not undo that.
     pub is_refused: bool,
+    /// When any daemon has last found the store unreachable, even briefly.
+    pub unreachable_at: Option<Duration>,
     /// The outage has lasted until this time. Zero after a later reply.
     outage_time: Duration,
     /// A request that was sent at this time has failed, in an outage.
@@ -19,6 +21,7 @@ pub(super) struct RestartLog {
 impl RestartLog {
     pub fn record_progress(&mut self, progress: OpenProgress) {
         self.is_refused |= progress.is_refused;
+        self.record_unreachable_store(progress.failed_probe.map(|probe| probe.failed_at));
         if progress.replied_at > self.outage_time {
             self.outage_time = Duration::ZERO;
         }
@@ -29,6 +32,10 @@ impl RestartLog {
             self.outage_time = probe.failed_at;
             self.failed_request_time = self.failed_request_time.max(Some(probe.sent_at));
         }
+    }
+
+    pub fn record_unreachable_store(&mut self, time: Option<Duration>) {
+        self.unreachable_at = self.unreachable_at.max(time);
     }
 
     /// Whether there was an outage in which a request that was sent after `time` has failed.

@@ -137,7 +137,7 @@ impl Source {
 
     /// Whether the store has denied the last session's daemon, or has refused a later one.
     pub fn is_refused(&self) -> bool {
-        self.get_session().is_access_denied() || self.restart_log.lock().is_refused
+        self.get_session().get_store_state().is_access_denied || self.restart_log.lock().is_refused
     }
 
     fn request_freshness_with_timeout(
@@ -194,6 +194,9 @@ impl Source {
                 return Err(error.clone());
             }
             *self.restart_began_at.lock() = Some(read_clock());
+            let unreachable_until = self.get_session().get_store_state().unreachable_until;
+            let unreachable_at = unreachable_until.min(Some(read_clock()));
+            self.restart_log.lock().record_unreachable_store(unreachable_at);
             let result = self.open_next_session(&check_wait);
             *self.restart_began_at.lock() = None;
             let session = result.inspect_err(|error| {
@@ -201,6 +204,11 @@ impl Source {
                     *last_failure = Some((read_clock(), error.clone()));
                 }
             })?;
+            // The snapshots that an outage has extended are reopened in this session. Its next call repeats any error.
+            let unreachable_at = self.restart_log.lock().unreachable_at;
+            if let Some(time) = unreachable_at {
+                session.call_daemon(&Request::RecordOutage(time)).unwrap_or(());
+            }
             *self.session.lock() = session;
             self.restart_log.lock().is_refused = false;
             if self.is_closed.load(SeqCst) {

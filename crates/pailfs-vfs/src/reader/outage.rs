@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use pailfs_engine::{OutageEvidence, Version};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::{Freshness, RELEASE_GRACE_PERIOD, Retained, SnapshotDirectory, SnapshotSet};
 use crate::Result;
@@ -24,6 +25,8 @@ use crate::Result;
 pub(super) struct OutageState {
     /// When the store was last found unreachable.
     unreachable_at: Mutex<Option<Duration>>,
+    /// Like `unreachable_at`, but `Duration::MAX` until the store is found reachable, so that it rarely changes.
+    unreachable_until: watch::Sender<Option<Duration>>,
     /// The newest version that has been handed out, once it is released.
     fallback: Mutex<Option<Retained>>,
     /// The newest version in a mount's control file.
@@ -41,7 +44,21 @@ impl SnapshotSet {
                 retained.entry(entry.directory.version).or_insert(entry);
             }
         }
+        let unreachable_at = self.outage.unreachable_at.lock();
+        let time = if is_outage { Some(Duration::MAX) } else { *unreachable_at };
+        self.outage.unreachable_until.send_if_modified(|old| std::mem::replace(old, time) != time);
         is_outage
+    }
+
+    /// Returns a receiver of the time until which the store was last unreachable. That is `Duration::MAX` while it is.
+    pub fn subscribe_to_outages(&self) -> watch::Receiver<Option<Duration>> {
+        self.outage.unreachable_until.subscribe()
+    }
+
+    /// Records that an earlier process has found the store unreachable at `time`.
+    pub fn record_outage(&self, time: Duration) {
+        let mut unreachable_at = self.outage.unreachable_at.lock();
+        *unreachable_at = unreachable_at.max(Some(time));
     }
 
     /// Whether a query that began in an outage can still be running.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pailfs_engine::Error::{LeaseExpired, ProtectionEnded};
 use pailfs_engine::{Reader, ReopenSource, Version, VersionSelector, Volume};
 
 use super::{Retained, SnapshotDirectory, SnapshotSet};
@@ -32,6 +33,7 @@ impl SnapshotSet {
 
     /// Returns the snapshot `version`, which was the newest at `confirmed_at`, and no longer at
     /// `superseded_at`. Unless it is retained, it is reopened from `source`, whose lease must still protect it.
+    /// After a recent outage, the earlier process would have kept it without that lease and beyond its timeout, and so does this one.
     pub async fn reopen_snapshot(
         &self,
         version: Version,
@@ -49,7 +51,12 @@ impl SnapshotSet {
             Err(Error::NotFound) => return Err(Error::SnapshotReleased(version)),
             result => return result,
         }
-        let snapshot = self.reader.reopen_snapshot(source).await?;
+        let (snapshot, is_detached) = match self.reader.reopen_snapshot(source).await {
+            Err(LeaseExpired | ProtectionEnded) if self.is_outage_recent() => {
+                (self.reader.get_head().snapshot.reopen_without_lease(source)?, true)
+            }
+            result => (result?, false),
+        };
         let directory = Arc::new(SnapshotDirectory::new(snapshot, self.prefetcher.clone())?);
         if directory.version != version {
             return Err(Error::SnapshotReleased(version));
@@ -63,9 +70,9 @@ impl SnapshotSet {
             last_used_at: Some(now),
             handed_out_at: Some(now),
             is_adopted_idle: false,
-            is_detached: false,
+            is_detached,
         };
-        if self.get_time_until_release(&entry) == Some(Duration::ZERO) {
+        if self.get_time_until_release(&entry) == Some(Duration::ZERO) && !self.is_outage_recent() {
             return Err(Error::SnapshotReleased(version));
         }
         self.retained.lock().insert(version, entry);

@@ -96,7 +96,6 @@ impl Daemon {
             is_reachable: true,
             failure_duration: Duration::ZERO,
             has_outage: false,
-            is_refused: false,
             failed_poll_age: None,
             series_id: 1,
             first_version: Some(0),
