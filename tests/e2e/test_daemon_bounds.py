@@ -38,9 +38,8 @@ def test_concurrent_scans_of_wide_rows_stay_within_the_memory_limit(attach):
     assert get_peak_memory_mib(get_daemon_pid(readers[0])) <= 32 * 19 // 16 + FIXED_MEMORY_MIB
 
 
-def test_concurrent_scans_of_many_volumes_retain_no_prefetched_batch(store, create_tenants):  # noqa: F811
-    """Each volume takes up to 4 MiB for its downloads. A retained batch would add 8 MiB."""
-    names = [f"tenant_{index}" for index in range(20)]
+def test_concurrent_scans_of_many_volumes_stay_within_the_memory_limit(store, create_tenants):  # noqa: F811
+    names = [f"tenant_{index}" for index in range(32)]
     writers = create_tenants("writers", writer=True, mount_options="--cache-size=0")
     readers = create_tenants("readers", mount_options="--memory-limit=16MiB")
     for name in names:

@@ -40,7 +40,9 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const POOL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// While the process has too many connections, a pool of this age is replaced, which closes the idle ones.
 const MIN_POOL_AGE: Duration = Duration::from_millis(250);
-/// The HTTP client buffers 16 frames, so this size also bounds the bytes that it buffers.
+/// Bounds a connection's buffer of each direction, which no budget counts. An idle one keeps it.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// The HTTP client buffers whole frames, so a larger one would hide the progress of an upload.
 const UPLOAD_FRAME_BYTES: usize = 16 << 10;
 const USER_AGENT_VALUE: &str = concat!("pailfs/", env!("CARGO_PKG_VERSION"));
 
@@ -79,6 +81,7 @@ impl Pool {
 
 fn create_client(connector: &Connector) -> PooledClient {
     Client::builder(TokioExecutor::new())
+        .http1_max_buf_size(MAX_BUFFER_BYTES)
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .build(connector.clone())
@@ -232,6 +235,30 @@ mod tests {
             tokio::time::resume();
         }
         bodies.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_large_body_passes_through_a_small_buffer() {
+        const BODY_BYTES: usize = 32 << 20;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            write!(stream, "HTTP/1.1 200 X\r\ncontent-length: {BODY_BYTES}\r\n\r\n").unwrap();
+            stream.write_all(&vec![0; BODY_BYTES]).unwrap();
+        });
+        let request = http::Request::get(&endpoint).body(HttpRequestBody::empty()).unwrap();
+        let transport = Transport::new(&endpoint, None).unwrap();
+        let mut body = transport.call(request).await.unwrap().into_body();
+        let mut lengths = Vec::new();
+        while let Some(frame) = body.frame().await {
+            lengths.push(frame.unwrap().into_data().unwrap().len());
+        }
+        assert_eq!(lengths.iter().sum::<usize>(), BODY_BYTES);
+        // The buffer's last growth can double it.
+        let max_length = lengths.into_iter().max().unwrap();
+        assert!(max_length <= 2 * MAX_BUFFER_BYTES, "max_length={max_length}");
     }
 
     #[tokio::test]
