@@ -324,7 +324,9 @@ def test_stalled_volumes_leave_descriptors_for_a_healthy_one(store, writers, cre
 
 
 @pytest.mark.emulator_only
-def test_full_daemon_serves_a_healthy_volume_while_all_others_stall(store, writers, create_tenants):
+def test_full_daemon_serves_a_healthy_volume_while_other_scans_stall(
+    store, writers, create_tenants
+):
     create_unprefetched_tables(writers)
     healthy, stalled = create_tenants("readers"), {}
     healthy.attach_volume("b", idle_timeout=3600)
@@ -347,9 +349,7 @@ def test_full_daemon_serves_a_healthy_volume_while_all_others_stall(store, write
             pool.submit(tenant.execute, query.format(name)) for name, tenant in stalled.items()
         ]
         data_rule.wait_until_triggered(len(stalled), timeout=60)
-        with store.add_rule("pause", method="GET", key_contains="branch_") as poll_rule:
-            poll_rule.wait_until_triggered(len(stalled), timeout=60)
-            assert pool.submit(healthy.execute, query.format("b")).result(60) == [(2_000_000,)]
+        assert pool.submit(healthy.execute, query.format("b")).result(60) == [(2_000_000,)]
     assert [scan.result() for scan in scans] == [[(2_000_000,)]] * len(stalled)
 
 

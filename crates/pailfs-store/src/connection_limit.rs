@@ -1,9 +1,10 @@
 //! Keeps the process's connections to the store within the file descriptors that are left for them.
 //!
 //! Each volume has two reserved connections, for a data request and a control request, so that stalled
-//! volumes block no other. Its further requests and all duplicates use the shared connections.
+//! volumes block no other. Its further data requests and all duplicates use the shared connections.
 //! Any of them may take the first half. Another quarter is divided equally among the accounts that
-//! have requests, and the last is for each account's first request.
+//! have requests, and the last is for each account's first request. Overlapping control requests need
+//! no permit: a queue of polls would make readers stale, and hide an outage.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -125,20 +126,15 @@ impl RequestAccount {
     /// Returns a permit if the volume's reserved connection is free, or a shared one is left.
     pub fn try_acquire_permit(&self) -> Option<RequestPermit<'_>> {
         let mut usage = USAGE.lock();
-        let has_connection = self.volume_count.load(SeqCst) == 0
-            || usage.has_shared_connection(self.own_count.load(SeqCst));
-        has_connection.then(|| self.add_request(&mut usage))
-    }
-
-    /// Returns a permit even if no connection is left.
-    pub fn force_permit(&self) -> RequestPermit<'_> {
-        self.add_request(&mut USAGE.lock())
-    }
-
-    fn add_request(&self, usage: &mut Usage) -> RequestPermit<'_> {
-        usage.request_count += u64::from(self.volume_count.fetch_add(1, SeqCst) > 0);
-        usage.account_count += u64::from(self.own_count.fetch_add(1, SeqCst) == 0);
-        RequestPermit(self)
+        let (own_count, is_shared) =
+            (self.own_count.load(SeqCst), self.volume_count.load(SeqCst) > 0);
+        (!is_shared || usage.has_shared_connection(own_count)).then(|| {
+            self.own_count.fetch_add(1, SeqCst);
+            self.volume_count.fetch_add(1, SeqCst);
+            usage.request_count += u64::from(is_shared);
+            usage.account_count += u64::from(own_count == 0);
+            RequestPermit(self)
+        })
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::adaptive_limit::{AdaptiveLimit, AdaptivePermit};
 use crate::attempt::{Attempt, Outcome};
 use crate::bucket_limit::{BucketLimits, LimitShare};
-use crate::connection_limit::{RequestAccount, RequestPermit};
+use crate::connection_limit::RequestAccount;
 use crate::health::Health;
 use crate::key_pacer::{KeyPacer, WrittenKeys};
 use crate::limiter::{Limiter, LimiterPermit};
@@ -102,7 +102,6 @@ pub(crate) struct Executor {
     writes: Limiter,
     scans: Limiter,
     background: Limiter,
-    control: RequestAccount,
     /// The duplicates of control requests, listings and bulk deletes.
     pub duplicates: RequestAccount,
     read_limit: AdaptiveLimit,
@@ -121,7 +120,6 @@ struct Permits<'a> {
 struct Admission<'a> {
     limiter: &'a Limiter,
     permits: Option<Permits<'a>>,
-    control_permit: Option<RequestPermit<'a>>,
     /// Whether the attempt counts against the bucket's limit.
     is_paced: bool,
 }
@@ -142,7 +140,6 @@ impl Executor {
             writes: Limiter::new(MAX_WRITES, account.create_sibling()),
             scans: Limiter::new(MAX_SCAN_READS, account.create_sibling()),
             background: Limiter::new(MAX_BACKGROUND_REQUESTS, account),
-            control: RequestAccount::default(),
             duplicates: RequestAccount::create_for_duplicates(),
             read_limit: AdaptiveLimit::new(wall_time),
             write_limit: AdaptiveLimit::new(wall_time),
@@ -288,7 +285,7 @@ impl Executor {
         Duration::from_millis(1 + self.platform.generate_random() % limit_ms)
     }
 
-    /// Waits in the queue of the call's current priority. A control request needs only a connection.
+    /// Waits in the queue of the call's current priority. A control request needs no permits.
     async fn admit_attempt<'a>(&'a self, call: Call<'_>) -> Admission<'a> {
         let (window, share) =
             (&self.get_direction(call).window, self.get_limit_share(call.is_write));
@@ -300,7 +297,6 @@ impl Executor {
                 _limiter: limiter.acquire().await,
                 adaptive: self.get_adaptive_limit(call).acquire(priority).await,
             }),
-            control_permit: None,
             is_paced: share.admit_attempt(priority, call.priority).await,
         };
         for (priority, queue, limiter) in [
@@ -315,12 +311,7 @@ impl Executor {
         let limiter = if call.is_write { &self.writes } else { &self.reads };
         if call.priority.get_current() == Priority::Control {
             let is_paced = share.admit_attempt(Priority::Control, call.priority).await;
-            // A volume has few such writes at a time, and a delayed heartbeat can cause a takeover.
-            let permit = match call.is_write {
-                true => self.control.force_permit(),
-                false => self.control.acquire_permit().await,
-            };
-            return Admission { limiter, permits: None, control_permit: Some(permit), is_paced };
+            return Admission { limiter, permits: None, is_paced };
         }
         let queue = Queue::select_foreground(call.is_write, call.expected_bytes);
         acquire_permits(Priority::Foreground, queue, limiter).await
@@ -356,7 +347,7 @@ impl Executor {
     {
         self.key_pacer.reserve_keys(call.written).await;
         // In an outage the queue does not move, and its calls must still reach their timeouts.
-        let Admission { limiter, permits, control_permit: _control_permit, is_paced } = tokio::select! {
+        let Admission { limiter, permits, is_paced } = tokio::select! {
             biased;
             admission = self.admit_attempt(call) => admission,
             error = self.wait_for_outage(call, timeout) => {
