@@ -144,6 +144,11 @@ impl StoreError {
         )
     }
 
+    /// See [`FailureKind::PendingKeys`].
+    pub(crate) fn has_pending_keys(&self) -> bool {
+        self.get_failure_kind() == Some(FailureKind::PendingKeys)
+    }
+
     /// Whether the error counts as throttling, but can also mean an outage, and so is not waited for
     /// as long.
     pub fn is_ambiguous_throttling(&self) -> bool {

@@ -194,13 +194,9 @@ impl Executor {
             let is_maintenance = call.priority.get_current() == Priority::Background
                 && policy.timeout == Duration::MAX;
             let call_timeout = match error {
-                StoreError::Rejected(_) if !policy.retry_rejections => {
-                    if error.get_failure_kind() != Some(FailureKind::PendingKeys) {
-                        return Err(error);
-                    }
-                    // A start without initial keys waits as long for their provider.
-                    LOAD_TIMEOUT
-                }
+                // A start without initial keys waits as long for their provider.
+                _ if error.has_pending_keys() && !policy.retry_rejections => LOAD_TIMEOUT,
+                StoreError::Rejected(_) if !policy.retry_rejections => return Err(error),
                 _ if error.is_permanent_refusal() && !is_maintenance => return Err(error),
                 _ if self.extends_timeout(&error) => policy.timeout.max(MIN_THROTTLING_TIMEOUT),
                 _ => policy.timeout,
