@@ -1,6 +1,7 @@
 """Whether a reader may run a failed query again."""
 
 import json
+import re
 from collections.abc import Iterator
 from types import FrameType
 from typing import Any
@@ -20,6 +21,8 @@ _REPEATABLE_FUNCTION_PREFIXES = (
     "READ_PARQUET",
     "UNNEST",
 )
+# DuckDB runs the subquery of `PIVOT ... IN (subquery)` in its binder, so no plan shows that input.
+_PIVOT_WITH_VALUES = re.compile(r"\bPIVOT.*\bIN\b", re.IGNORECASE | re.DOTALL)
 
 
 def is_repeatable(
@@ -45,9 +48,14 @@ def is_repeatable(
 def _has_repeatable_inputs(
     cursor: Cursor, caller: FrameType, statement: duckdb.Statement, parameters: object
 ) -> bool:
+    if _PIVOT_WITH_VALUES.search(statement.query):
+        return False
     query = f"EXPLAIN (FORMAT JSON) {statement.query}"
-    plan = cursor._call_from(caller, "sql", query, params=parameters).fetchall()[-1][1]
-    names = _list_table_functions(json.loads(plan))
+    plans = dict(cursor._call_from(caller, "sql", query, params=parameters).fetchall())
+    # `explain_output` can omit the only plan that names each function.
+    if "physical_plan" not in plans:
+        return False
+    names = _list_table_functions(json.loads(plans["physical_plan"]))
     return all(name.startswith(_REPEATABLE_FUNCTION_PREFIXES) for name in names)
 
 

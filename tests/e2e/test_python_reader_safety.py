@@ -129,8 +129,18 @@ def test_execute_repeats_no_statement_that_has_committed(
         ("SELECT count(*) FROM items, keys", False),
         ("SET VARIABLE n = (SELECT count(*) FROM keys); SELECT getvariable('n') FROM items", False),
         ("SELECT count(*) FROM items, read_csv($pipe, columns={id: 'INT'}, auto_detect=0)", False),
+        (
+            "SET explain_output = 'optimized_only';"
+            "SELECT count(*) FROM items, read_csv($pipe, columns={id: 'INT'}, auto_detect=0)",
+            False,
+        ),
+        (
+            "SELECT len([*COLUMNS(*)]) FROM ("
+            "PIVOT (SELECT 1 AS id FROM items) ON id IN (FROM keys UNION SELECT 1) USING count(*))",
+            False,
+        ),
     ],
-    ids=["range", "variable", "arrow", "arrow_variable", "pipe"],
+    ids=["range", "variable", "arrow", "arrow_variable", "pipe", "logical_plan", "pivot"],
 )
 def test_execute_repeats_no_query_that_has_consumed_its_input(
     writer, open_reader, monkeypatch, cleanup, query, is_repeated
