@@ -8,11 +8,14 @@
 
 **Wrong guess.** That it takes a sequence, and an error of `HasCommittedOtherDatabase`. Two plain inserts with qualified names had the same result.
 
-**Fix.** After each statement, the temporary database moves before every writer in that order. So a refused commit rolls it back.
+**Fix.** After each statement, every writer moves behind the temporary database in that order. So a refused commit rolls the temporary tables back.
+
+**A regression of the first fix,** found by an independent tester (a model). That fix moved the temporary database to the front, and so past local databases too. A temporary table that failed its commit then left
+the rows of a local database committed. An exception for transactions that had changed a local database came too late if that change was the last statement. Moving the writers needs no exception.
 
 **The opposite case,** found by the developer (a model): the temporary database can fail its own commit after the volume has saved, as with a duplicate key for a new unique index. That error had no outcome, and a
 repetition would have duplicated the volume's rows. It now says that the volume's changes were saved.
 
 **Cost.** With qualified names, that failure used to roll back the volume too. It now has the same outcome as with unqualified names.
 
-**Test.** `test_refused_commit_keeps_no_temporary_rows` and `test_failed_commit_of_a_temporary_table_says_that_the_volume_has_saved` in `tests/extension/test_commit_outcomes.py`.
+**Test.** `test_refused_commit_keeps_no_temporary_rows`, `test_failed_commit_of_a_temporary_table_keeps_no_rows_of_a_local_database` and `test_failed_commit_of_a_temporary_table_says_that_the_volume_has_saved` in `tests/extension/test_commit_outcomes.py`.

@@ -198,3 +198,18 @@ def test_failed_commit_of_a_temporary_table_says_that_the_volume_has_saved(attac
     with pytest.raises(duckdb.TransactionException, match=r"duplicate key.*db\W* were saved"):
         writer.execute("COMMIT")
     assert fetch_row(attach("reader"), WEIGHT) == (5,)
+
+
+def test_failed_commit_of_a_temporary_table_keeps_no_rows_of_a_local_database(attach, tmp_path):
+    """Stock DuckDB commits the temporary table first, because the transaction has used it last."""
+    writer = attach("writer", writer=True).execute(f"""
+        {SCHEMA}; CREATE TEMPORARY TABLE orders AS SELECT 1 AS id;
+        ATTACH '{tmp_path}/archive.duckdb'; CREATE TABLE archive.items (id INT);
+        BEGIN; FROM db.main.items; FROM archive.main.items;
+        INSERT INTO temp.main.orders VALUES (1);
+        CREATE UNIQUE INDEX order_ids ON temp.main.orders (id);
+        INSERT INTO archive.main.items VALUES (1)
+    """)
+    with pytest.raises(duckdb.TransactionException, match="duplicate key"):
+        writer.execute("COMMIT")
+    assert writer.execute("FROM archive.items").fetchall() == []

@@ -50,18 +50,17 @@ bool HasCommitted(MetaTransaction &transaction, AttachedDatabase &database) {
 }
 
 void CommitTemporaryTablesLast(ClientContext &context) {
-	auto &transaction = context.ActiveTransaction();
-	auto &databases = const_cast<vector<reference<AttachedDatabase>> &>(transaction.OpenedTransactions());
+	auto &databases =
+	    const_cast<vector<reference<AttachedDatabase>> &>(context.ActiveTransaction().OpenedTransactions());
 	auto temporary = std::find_if(databases.begin(), databases.end(),
 	                              [](AttachedDatabase &database) { return database.IsTemporary(); });
-	// The temporary tables of a transaction that has changed a local database keep DuckDB's order.
-	if (temporary == databases.end() || (transaction.ModifiedDatabase() && !FindModifiedVolume(transaction))) {
+	if (temporary == databases.end()) {
 		return;
 	}
-	auto is_writer = [](AttachedDatabase &database) { return !database.IsReadOnly() && HasPailfsStorage(database); };
-	if (std::any_of(databases.begin(), temporary, is_writer)) {
-		std::rotate(databases.begin(), temporary, temporary + 1);
-	}
+	// Only the writers move, so a local database keeps its order relative to the temporary one.
+	std::stable_partition(databases.begin(), temporary + 1, [](AttachedDatabase &database) {
+		return database.IsReadOnly() || !HasPailfsStorage(database);
+	});
 }
 
 void RegisterFailedCommitState(ClientContext &context) {

@@ -2,7 +2,7 @@
 //
 // DuckDB commits the databases of a transaction in the reverse order of their first use, and keeps the earlier commits
 // after a failure. So temporary tables could keep the rows of a transaction that the volume has refused. Here they
-// commit last, and their own failure says that the volume's changes are saved.
+// commit after the volume, and their own failure says that the volume's changes are saved.
 //
 // An interrupt can also end a COMMIT before it reaches the volume, with an error that has no outcome.
 //
@@ -19,7 +19,7 @@ constexpr const char *NOT_SAVED = "the transaction was not saved";
 // Whether the commit of `transaction` has succeeded in `database`.
 bool HasCommitted(MetaTransaction &transaction, AttachedDatabase &database);
 
-// If the transaction of `context` has used a writer, makes it commit its temporary tables last.
+// Makes the transaction of `context` commit its temporary tables after its writers.
 void CommitTemporaryTablesLast(ClientContext &context);
 
 // Applies the corrections to the later statements of `context`.
