@@ -10,4 +10,7 @@
 
 **Cost.** If the provider hangs, that attach fails after a minute, and not after 6 s.
 
+**Limit.** Once a load has failed, a request waits only 1 s for a later one, and then reports that first error. Otherwise a provider that fails slowly would never give an error.
+The later load continues, and requests succeed once it has.
+
 **Test.** `test_attach_with_an_expired_secret_waits_for_a_slow_provider` in `tests/e2e/test_secrets.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** After 1 s, the request fails with a denial of access. The load continues in its own task. No other request waits for a provider.
 
+**Regression.** [A slow provider then failed queries](slow-provider-of-a-secret-fails-queries.md).
+
 **Failed attempt.** A wait of 4 s fixed the polls, which have no duplicates. Every other request gets one each 2 s, so one was always in flight, and the attempt still timed out.
 
-**Test.** `test_expired_secret_is_a_refusal_while_its_provider_hangs` in `tests/e2e/test_secrets.py`.
+**Test.** `test_query_waits_while_the_provider_of_an_expired_secret_hangs` in `tests/e2e/test_secrets.py`.

@@ -2,6 +2,7 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import duckdb
@@ -153,22 +154,24 @@ def test_provider_that_is_slower_than_a_request_timeout_renews_a_secret(
 
 
 @pytest.mark.emulator_only
-def test_expired_secret_is_a_refusal_while_its_provider_hangs(
+def test_query_waits_while_the_provider_of_an_expired_secret_hangs(
     url, writer, connection, tokens, monkeypatch, tmp_path
 ):
     [provider_token] = tokens.expiry_by_token
     tokens.expiry_by_token["initial"] = tokens.expiry_by_token[provider_token]
-    command = f"sh -c 'while [ -e {tmp_path}/keys ]; do sleep 0.2; done'"
+    (blocker_path := tmp_path / "blocker").touch()
+    command = f"sh -c 'while [ -e {blocker_path} ]; do sleep 0.2; done; cat {tmp_path}/keys'"
     (tmp_path / "config").write_text(f"[default]\ncredential_process = {command}\n")
     with MockServer(tokens.handle_store_request) as proxy:
         monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
         connection.execute(f"ATTACH 'pailfs:{url}?max_staleness=0' AS db")
         del tokens.expiry_by_token["initial"]
-        try:
-            with pytest.raises(duckdb.IOException, match=r"newest version: .* have expired"):
-                connection.execute("FROM db.items")
-        finally:
-            (tmp_path / "keys").unlink()
+        with ThreadPoolExecutor() as pool:
+            query = pool.submit(connection.execute, "FROM db.items")
+            # No event shows that the query waits. This only adds time to fail for an outage.
+            wait([query], timeout=20)
+            blocker_path.unlink()
+        assert query.result().fetchall() == [(0,)]
         connection.close()
 
 

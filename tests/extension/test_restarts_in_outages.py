@@ -9,9 +9,11 @@ import subprocess
 import sys
 import time
 
+import duckdb
 import pytest
 
 import pailfs
+from e2e.commands import run_successfully
 from e2e.support import (
     FRESHNESS_BOUND_SECONDS,
     count_rows,
@@ -95,7 +97,7 @@ def test_reader_answers_in_an_outage_that_follows_throttling_of_its_next_daemon(
     assert count_rows(reader) == 1
     reply_to_next_daemon(store, daemon_pid, 503)
     time.sleep(FRESHNESS_BOUND_SECONDS)
-    assert pool.submit(count_rows, reader).result(60) == 1
+    assert pool.submit(count_rows, reader).result(FRESHNESS_BOUND_SECONDS) == 1
 
 
 def test_outage_does_not_undo_the_refusal_of_a_next_daemon_that_is_killed(
@@ -127,6 +129,21 @@ def test_outage_does_not_undo_a_short_refusal_of_a_killed_daemon(store, writer, 
         with pytest.raises(pailfs.StaleSnapshotError, match=REFUSAL):
             pool.submit(count_rows, reader).result(60)
     assert count_rows(reader) == 2
+
+
+def test_outage_does_not_undo_the_deletion_of_the_volume(store, url, writer, open_reader, pool):
+    writer.close()
+    reader = open_reader(idle_timeout=3600)
+    daemon_pid = get_daemon_pid(reader)
+    assert count_rows(reader) == 1
+    run_successfully("delete", url, "--yes")
+    with pytest.raises(duckdb.Error, match="deleted or replaced"):
+        count_rows(reader, max_staleness=0)
+    store.add_rule("reset", client="reader")
+    kill_process(daemon_pid)
+    time.sleep(FRESHNESS_BOUND_SECONDS)
+    with pytest.raises(pailfs.StaleSnapshotError, match=REFUSAL):
+        pool.submit(count_rows, reader).result(60)
 
 
 def test_outage_does_not_undo_a_refusal_during_a_pause_of_the_reader(

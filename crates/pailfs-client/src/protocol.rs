@@ -444,8 +444,9 @@ pub struct SnapshotInfo {
 /// What a reader must know about the store after its daemon's death.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreState {
-    /// Whether the store has denied a poll, and has answered no read since.
-    pub is_access_denied: bool,
+    /// Whether the store has denied a poll, and has answered no read since. Also set while the volume's
+    /// manifest is unusable, as after its deletion.
+    pub is_refused: bool,
     /// The [`crate::read_clock`] time until which the store was last unreachable. `Duration::MAX` while it is.
     pub unreachable_until: Option<Duration>,
 }

@@ -13,7 +13,7 @@ use pailfs_client::protocol::{
     decode_frame_prefix, decode_message, encode_frame,
 };
 use pailfs_engine::detect_miss;
-use pailfs_vfs::Client;
+use pailfs_vfs::{Client, SnapshotSet};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use serde::Serialize;
@@ -182,16 +182,22 @@ impl Connection {
     /// Returns at the end of the stream, since a client sends nothing before its reply. With `reports_state`, a
     /// reader sends each change of its [`StoreState`]. A client can read those after this process's death.
     async fn wait_for_end(&mut self, server: &Server, reports_state: bool) -> io::Result<()> {
-        let subscribe = || Some(server.get_snapshots().ok()?.subscribe_to_outages());
-        let Some(mut outages) = reports_state.then(subscribe).flatten() else {
+        let subscribe = |snapshots: Arc<SnapshotSet>| {
+            (
+                snapshots.subscribe_to_outages(),
+                snapshots.get_reader().subscribe_to_manifest_errors(),
+            )
+        };
+        let receivers = reports_state.then(|| server.get_snapshots().ok().map(subscribe));
+        let Some((mut outages, mut manifest_errors)) = receivers.flatten() else {
             return self.0.fill_buf().await.map(drop);
         };
         let mut denials = server.config.volume.get_store().subscribe_to_denials();
         let mut sent_state = StoreState::default();
         loop {
-            let is_access_denied = denials.borrow_and_update().is_poll_denied;
-            let state =
-                StoreState { is_access_denied, unreachable_until: *outages.borrow_and_update() };
+            let is_denied = denials.borrow_and_update().is_poll_denied;
+            let is_refused = *manifest_errors.borrow_and_update() || is_denied;
+            let state = StoreState { is_refused, unreachable_until: *outages.borrow_and_update() };
             if std::mem::replace(&mut sent_state, state) != state {
                 self.send_reply(Ok(state).into()).await?;
             }
@@ -199,6 +205,7 @@ impl Connection {
                 result = self.0.fill_buf() => return result.map(drop),
                 Ok(()) = denials.changed() => {}
                 Ok(()) = outages.changed() => {}
+                Ok(()) = manifest_errors.changed() => {}
             }
         }
     }

@@ -145,7 +145,7 @@ impl StoreError {
     }
 
     /// See [`FailureKind::PendingKeys`].
-    pub(crate) fn has_pending_keys(&self) -> bool {
+    pub fn has_pending_keys(&self) -> bool {
         self.get_failure_kind() == Some(FailureKind::PendingKeys)
     }
 

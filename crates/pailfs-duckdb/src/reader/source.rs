@@ -135,9 +135,9 @@ impl Source {
         self.restart_log.lock().has_outage_since(time)
     }
 
-    /// Whether the store has denied the last session's daemon, or has refused a later one.
+    /// Whether the last session's daemon or a later one was refused.
     pub fn is_refused(&self) -> bool {
-        self.get_session().get_store_state().is_access_denied || self.restart_log.lock().is_refused
+        self.get_session().get_store_state().is_refused || self.restart_log.lock().is_refused
     }
 
     fn request_freshness_with_timeout(
@@ -166,7 +166,7 @@ impl Source {
             if arrived_at.is_some_and(|time| self.has_restart_outage_since(time)) {
                 let message = match self.is_refused() {
                     true => {
-                        "the daemon has exited, and the bucket is unreachable after a refusal (such as access denied)"
+                        "the daemon has exited, and the bucket is unreachable after a refusal (access denied, or an unusable manifest)"
                     }
                     false => "the daemon has exited, and the bucket is unreachable",
                 };

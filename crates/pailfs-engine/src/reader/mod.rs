@@ -199,6 +199,11 @@ impl Reader {
         self.0.state.lock().manifest_error.clone()
     }
 
+    /// Returns a receiver of whether [`Self::get_manifest_error`] returns an error.
+    pub fn subscribe_to_manifest_errors(&self) -> watch::Receiver<bool> {
+        self.0.state.lock().has_manifest_error.subscribe()
+    }
+
     /// Returns why the head lacks the whole lease duration, if the lease has ended or a renewal
     /// has failed.
     pub fn get_lease_error(&self) -> Option<Error> {
@@ -351,24 +356,32 @@ impl Reader {
                     if may_probe { PROBE_INTERVAL } else { volume.options.poll_interval };
                 self.0.start_poll(interval);
             }
-            let store_error = self.0.state.lock().store_error.clone();
-            match volume.store.find_poll_refusal().or(store_error) {
-                Some(error @ StoreError::Rejected(_)) if waited > REJECTION_TIMEOUT => {
-                    return head.snapshot.check_lease().and(Err(error.into()));
-                }
-                Some(error) if error.is_ambiguous_throttling() && waited > PROXY_TIMEOUT => {
-                    return Err(error.into());
-                }
-                error if waited > volume.options.sync_timeout => {
-                    let cause = volume.store.get_last_error().unwrap_or_default();
-                    return Err(error.unwrap_or(StoreError::Throttled(cause.into())).into());
-                }
-                _ => {}
-            }
+            self.check_wait(&head, waited)?;
             if timeout(PROBE_INTERVAL, heads.changed()).await.is_err() {
                 waited += PROBE_INTERVAL;
                 waited_unreachable += PROBE_INTERVAL;
             }
+        }
+    }
+
+    /// Fails a caller that has waited too long for the error of the polls to end.
+    fn check_wait(&self, head: &Head, waited: Duration) -> Result<()> {
+        let volume = &self.0.volume;
+        let store_error = self.0.state.lock().store_error.clone();
+        // The provider of those keys has its own timeout.
+        let may_fail = !store_error.as_ref().is_some_and(StoreError::has_pending_keys);
+        match volume.store.find_poll_refusal().or(store_error) {
+            Some(error @ StoreError::Rejected(_)) if may_fail && waited > REJECTION_TIMEOUT => {
+                head.snapshot.check_lease().and(Err(error.into()))
+            }
+            Some(error) if error.is_ambiguous_throttling() && waited > PROXY_TIMEOUT => {
+                Err(error.into())
+            }
+            error if waited > volume.options.sync_timeout => {
+                let cause = volume.store.get_last_error().unwrap_or_default();
+                Err(error.unwrap_or(StoreError::Throttled(cause.into())).into())
+            }
+            _ => Ok(()),
         }
     }
 

@@ -60,6 +60,8 @@ pub(super) struct PollState {
     pub last_activity_at: Duration,
     /// Why the last manifest that the store returned could not be used.
     pub manifest_error: Option<Error>,
+    /// Whether `manifest_error` is set.
+    pub has_manifest_error: watch::Sender<bool>,
     /// Set once the store's manifest did not continue from the head. A missing one can come back.
     pub has_diverged: bool,
     /// Whether it did continue, and has diverged only by a follower's lower version of another series.
@@ -212,6 +214,10 @@ impl Poller {
         let is_permanent =
             state.has_diverged && matches!(state.manifest_error, Some(Error::VolumeReplaced(_)));
         if !is_permanent && !matches!(outcome, Err(Error::Store(_))) {
+            let is_error = outcome.is_err();
+            state
+                .has_manifest_error
+                .send_if_modified(|old| std::mem::replace(old, is_error) != is_error);
             state.manifest_error = outcome.err();
         }
     }

@@ -304,7 +304,9 @@ impl FollowerWatch {
     fn check_wait(&self, waited: Duration) -> Result<()> {
         let sync_timeout = self.volume.get_options().sync_timeout;
         match self.state.lock().store_error.clone() {
-            Some(error @ StoreError::Rejected(_)) if waited > REJECTION_TIMEOUT => {
+            Some(error @ StoreError::Rejected(_))
+                if waited > REJECTION_TIMEOUT && !error.has_pending_keys() =>
+            {
                 Err(error.into())
             }
             error if waited > sync_timeout => {
