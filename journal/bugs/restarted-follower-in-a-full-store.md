@@ -22,4 +22,6 @@ The record as the last marker: a replica of an earlier release's follower can la
 **Cost.** Two more PUTs a minute, and two more GETs in a reader's poll that misses `unthrottled`. Queries wait after a second stop in the same full store, until a follower finds space, or the replica is promoted.
 `test_replica_in_a_full_store_answers_after_the_second_stop_of_its_follower` is the expected failure of that wait.
 
+At first, the markers [delayed the record](stop-markers-delay-the-followers-record.md), and [slow reads hid the restart](slow-reads-hide-a-restarted-follower.md).
+
 **Test.** `test_replica_in_a_full_store_waits_after_its_follower_is_restarted`.

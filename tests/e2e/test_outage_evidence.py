@@ -160,6 +160,7 @@ def test_replica_that_is_behind_in_a_full_store_answers_only_once_its_follower_i
     follower.wait_for_version(regions.get_status("east")["version"])
     reader = regions.open_reader(idle_timeout=600)
     assert count_rows(reader) == 1
+    wait_until(lambda: west.list_objects("volume/unrestarted"))
     is_full.set()
     # The follower reports this after 5 s without a record.
     follower.wait_for_state("unreachable")
@@ -182,6 +183,7 @@ def test_replica_in_a_full_store_waits_after_its_follower_is_restarted(
     follower = regions.start_follower()
     follower.wait_for_version(writer.version)
     wait_until(lambda: west.list_objects("volume/follower"))
+    wait_until(lambda: west.list_objects("volume/unrestarted"))
     reader = regions.open_reader(idle_timeout=600)
     is_full.set()
     version = insert_row(writer)
@@ -189,15 +191,29 @@ def test_replica_in_a_full_store_waits_after_its_follower_is_restarted(
     follower.stop()
     with pytest.raises(pailfs.StaleSnapshotError, match="follower"):
         count_rows(reader, min_version=version)
-    regions.start_follower()
-    wait_until(lambda: not west.list_objects("volume/unrestarted"))
+    # The read of this marker takes longer than the interval between the follower's DELETEs.
+    with west.add_rule("delay_response", method="GET", key_contains="unstopped", delay_ms=2500):
+        regions.start_follower()
+        wait_until(lambda: not west.list_objects("volume/unrestarted"))
     time.sleep(FRESHNESS_BOUND_SECONDS)
     with ThreadPoolExecutor() as pool:
         row_count = start_waiting_query(pool, west, reader)
         is_full.clear()
         assert row_count.result(60) == 2
+    wait_until(lambda: west.list_objects("volume/unrestarted"))
     assert west.list_objects("volume/unstopped")
-    assert west.list_objects("volume/unrestarted")
+
+
+@pytest.mark.parametrize("key", ["unstopped", "unrestarted"])
+def test_slow_put_of_a_stop_marker_delays_no_record(regions, writer, key):
+    west = regions.stores["west"]
+    with west.add_rule("pause", client="follower", method="PUT", key_contains=key) as rule:
+        regions.start_follower()
+        rule.wait_until_triggered()
+        wait_until(lambda: west.list_objects("volume/follower"))
+        # Without `unstopped`, this marker would show a stop.
+        assert not west.list_objects("volume/unrestarted")
+    wait_until(lambda: west.list_objects("volume/unrestarted"))
 
 
 def test_throttled_follower_keeps_its_marker_while_the_replica_is_current(regions, writer):

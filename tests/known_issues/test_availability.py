@@ -92,6 +92,7 @@ def full_replica(regions, url, writer, cleanup, monkeypatch):
     follower.wait_for_version(writer.version)
     reader = regions.open_reader(idle_timeout=600)
     assert count_rows(reader) == 1
+    wait_until(lambda: west.list_objects("volume/unrestarted"))
     is_full.set()
     writer.execute("INSERT INTO items VALUES (1)")
     wait_until(lambda: not west.list_objects("volume/unthrottled"))

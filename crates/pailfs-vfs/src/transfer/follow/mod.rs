@@ -180,6 +180,7 @@ impl Follower {
             biased;
             error = self.run_sessions() => error,
             never = self.marker.delete_while_throttled(&self.source, &self.target, &self.progress) => match never {},
+            never = self.marker.cancel_stop_on_deletion(self.target.get_store()) => match never {},
         }
     }
 
@@ -257,6 +258,7 @@ impl Follower {
             result = self.poll_source(&reader) => result,
             result = Box::pin(self.damage.check_periodically(&records.writer)) => result,
             result = records.store_periodically(&self.progress, &reader) => result,
+            result = Box::pin(records.renew_stop_markers()) => result,
         }
     }
 

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, FollowerRecord};
 use pailfs_engine::{FOLLOWER_RECORD_KEY, Reader, Result, Writer};
-use pailfs_store::{Condition, PutOutcome, RetryPolicy};
+use pailfs_store::{Condition, PutOutcome, RetryPolicy, Store};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::status::FollowerProgress;
-use super::throttling::UnthrottledMarker;
+use super::throttling::{UnthrottledMarker, renew_stop_markers};
 
 /// Some stores accept only one write a second to a key.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,11 +47,22 @@ impl RecordWriter {
         }
     }
 
+    pub async fn renew_stop_markers(&self) -> Result<Infallible> {
+        let record = self.state.lock().0.clone();
+        renew_stop_markers(&self.get_store(), record).await
+    }
+
+    /// Returns the replica's store, whose requests wait through an outage up to the sync timeout.
+    fn get_store(&self) -> Store {
+        let volume = self.writer.get_snapshot().get_volume().clone();
+        let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
+        volume.get_store().with_retry_policy(policy)
+    }
+
     /// Stores the current `progress`. Waits through an outage up to the sync timeout.
     pub async fn store_record(&self, progress: &Mutex<FollowerProgress>) -> Result<()> {
         let volume = self.writer.get_snapshot().get_volume().clone();
-        let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
-        let store = volume.get_store().with_retry_policy(policy);
+        let store = self.get_store();
         let last_record = self.state.lock().0.clone();
         self.marker.store_if_due(&store, &last_record).await?;
         loop {

@@ -12,13 +12,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{join, try_join};
+use futures::future::try_join;
 use pailfs_engine::format::{Envelope, FollowerRecord};
 use pailfs_engine::{
     Error, Result, Snapshot, UNRESTARTED_KEY, UNSTOPPED_KEY, UNTHROTTLED_KEY, Volume,
 };
 use pailfs_store::{MIN_OUTAGE_DURATION, Store};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::status::FollowerProgress;
@@ -32,6 +33,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A late DELETE, or that of another follower, is undone after this many records.
 const RECORDS_PER_MARKER: u64 = 60;
+/// The markers of a stop and a restart are stored again after this interval.
+const STOP_MARKER_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct UnthrottledMarker {
@@ -41,6 +44,8 @@ pub(super) struct UnthrottledMarker {
     has_session_lacked_space: AtomicBool,
     /// Whether a full store has caused the last DELETE, and has accepted no marker since.
     is_store_full: AtomicBool,
+    /// Notified before each DELETE of the marker.
+    deletion_started: Notify,
 }
 
 impl UnthrottledMarker {
@@ -66,13 +71,22 @@ impl UnthrottledMarker {
                     break;
                 }
                 self.is_store_full.store(is_store_full, Relaxed);
+                self.deletion_started.notify_one();
                 // This future can be dropped during the DELETE, and a PUT can overtake it.
                 self.may_be_deleted.store(true, Relaxed);
                 drop(target.delete(&[UNTHROTTLED_KEY.into()]).await);
                 self.may_be_deleted.store(true, Relaxed);
-                let cancellation = timeout(MIN_THROTTLING_DURATION, cancel_stop(target));
-                drop(join(cancellation, sleep(MIN_THROTTLING_DURATION)).await);
+                sleep(MIN_THROTTLING_DURATION).await;
             }
+        }
+    }
+
+    /// Cancels an earlier follower's stop whenever the marker is deleted. It runs concurrently with
+    /// [`Self::delete_while_throttled`], so that its requests need no timeout and delay no DELETE.
+    pub async fn cancel_stop_on_deletion(&self, target: &Store) -> Infallible {
+        loop {
+            self.deletion_started.notified().await;
+            drop(cancel_stop(target).await);
         }
     }
 
@@ -82,14 +96,9 @@ impl UnthrottledMarker {
 
     /// Precedes the record that follows `last_record`.
     pub async fn store_if_due(&self, target: &Store, last_record: &FollowerRecord) -> Result<()> {
-        let is_renewal_due = last_record.sequence.is_multiple_of(RECORDS_PER_MARKER);
-        if is_renewal_due {
-            // The second marker alone would show a stop.
-            for key in [UNSTOPPED_KEY, UNRESTARTED_KEY] {
-                target.put(key, last_record.encode()).await?;
-            }
-        }
-        if self.may_be_deleted.swap(false, Relaxed) || is_renewal_due {
+        if self.may_be_deleted.swap(false, Relaxed)
+            || last_record.sequence.is_multiple_of(RECORDS_PER_MARKER)
+        {
             target.put(UNTHROTTLED_KEY, last_record.encode()).await?;
             self.is_store_full.store(false, Relaxed);
             self.has_session_lacked_space.store(false, Relaxed);
@@ -100,6 +109,21 @@ impl UnthrottledMarker {
     /// Shows a stop if a full store has caused the deletion of the marker, and returns whether it has.
     pub async fn report_stop_if_full(&self, target: &Store) -> bool {
         self.is_store_full.load(Relaxed) && target.delete(&[UNSTOPPED_KEY.into()]).await.is_ok()
+    }
+}
+
+/// Stores the markers of a stop and a restart periodically. No record waits for them: without them, readers
+/// only continue to wait after a stop.
+pub(super) async fn renew_stop_markers(
+    target: &Store,
+    record: FollowerRecord,
+) -> Result<Infallible> {
+    loop {
+        // The second marker alone would show a stop.
+        for key in [UNSTOPPED_KEY, UNRESTARTED_KEY] {
+            target.put(key, record.encode()).await?;
+        }
+        sleep(STOP_MARKER_INTERVAL).await;
     }
 }
 
