@@ -2,6 +2,7 @@
 
 import math
 import os
+import time
 from collections import Counter
 
 import pytest
@@ -209,6 +210,21 @@ def test_lower_retention_does_not_wait_for_probes_on_a_full_disk(full_url, quota
     quota.handle = refuse_as_full_disk
     assert run_successfully("retention", full_url, "0s").startswith("retention 0s")
     assert 0 < max(refusal_counts.values()) < 100
+
+
+def test_change_of_the_commit_window_waits_for_space_on_a_full_disk(store, full_url, quota):
+    """Unlike a change of the retention, which stops waiting within 4 s, it cannot make room."""
+    put_times = []
+
+    def refuse_puts_for_five_seconds(request):
+        if request.method == "PUT":
+            put_times.append(time.monotonic())
+            if time.monotonic() < put_times[0] + 5:
+                return build_s3_error(507, "XMinioStorageFull")
+        return forward_request(request, store.get_endpoint())
+
+    quota.handle = refuse_puts_for_five_seconds
+    assert "commit window 2h" in run_successfully("retention", full_url, "--commit-window=2h")
 
 
 def test_retention_that_frees_nothing_names_the_remedy(full_url):

@@ -87,7 +87,7 @@ impl Volume {
         let collect = || Box::pin(self.collect_with_max_retention(retention, false));
         collect().await?;
         retry_until_space_is_free(|| async {
-            let result = self.change_settings(&change).await;
+            let result = self.change_settings_unless_full(&change).await;
             // The first deletes can have made room for a reader to advance the lease that protects the rest.
             if result.as_ref().is_err_and(Error::is_out_of_space) {
                 collect().await?;

@@ -47,6 +47,23 @@ impl Volume {
         self: &Arc<Self>,
         change: impl Fn(&mut Manifest) -> Result<()>,
     ) -> Result<Manifest> {
+        self.change_settings_until(change, std::future::pending()).await
+    }
+
+    /// Like [`Volume::change_settings`], but its probe does not wait for space. For a caller that can make room.
+    pub async fn change_settings_unless_full(
+        self: &Arc<Self>,
+        change: impl Fn(&mut Manifest) -> Result<()>,
+    ) -> Result<Manifest> {
+        self.change_settings_until(change, self.store.wait_until_full()).await
+    }
+
+    /// Fails with the result of `probe_failure` if that comes before the probe has ended.
+    async fn change_settings_until(
+        self: &Arc<Self>,
+        change: impl Fn(&mut Manifest) -> Result<()>,
+        probe_failure: impl Future<Output = StoreError>,
+    ) -> Result<Manifest> {
         let (current, etag) = self.read_manifest().await?;
         let newest = self.read_newest_settings(&current).await?;
         let change = |manifest: &mut Manifest| {
@@ -59,8 +76,7 @@ impl Volume {
             self.store_settings_copy(&current).await?;
             return Ok(current);
         }
-        let wait_until_full = self.store.wait_until_full();
-        let probe = async { Ok(self.store.probe_conditional_writes_until(wait_until_full).await?) };
+        let probe = async { Ok(self.store.probe_conditional_writes_until(probe_failure).await?) };
         let result = match try_join(probe, self.check_rollback(&current)).await {
             Ok(_) => self.replace_settings(current, etag, change).await,
             Err(error) => Err(error),

@@ -71,23 +71,24 @@ pub async fn run_retention(arguments: Arguments) -> Result<()> {
         Ok(())
     };
     let mut action = "access";
-    let manifest = match duration.or(commit_window).or(min_age) {
-        Some(_) => match (volume.change_settings(change).await, duration) {
-            (Err(error), Some(retention)) if error.is_out_of_space() => {
+    let manifest = match duration {
+        Some(retention) => match volume.change_settings_unless_full(change).await {
+            Err(error) if error.is_out_of_space() => {
                 tracing::warn!(
                     "{error}; deleting what the new retention does not keep, to make room"
                 );
                 action = "make enough room to store";
                 volume.change_retention_in_full_store(retention, change).await
             }
-            (Ok(manifest), Some(Duration::ZERO)) => {
+            Ok(manifest) if retention.is_zero() => {
                 if let Err(error) = volume.collect_for_running_writer(&manifest).await {
                     tracing::warn!("{error}; the history stays until `pailfs gc URL` succeeds");
                 }
                 Ok(manifest)
             }
-            (result, _) => result,
+            result => result,
         },
+        None if commit_window.or(min_age).is_some() => volume.change_settings(change).await,
         None => volume
             .read_effective_manifest()
             .await
