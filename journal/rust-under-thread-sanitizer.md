@@ -58,3 +58,19 @@ Each change was made in `plan_cache.cpp`, and `test_concurrent_connections_get_t
 - The sanitizer's slowness adds to the machine's. With a load average above 150 on 32 cores, one test of `test_differential.py` passed its timeout of 600 s. Two cases of
   `test_out_of_memory_in_a_replay` failed too. That test pauses the daemon for four commits, and once they take longer than the freshness bound of 14 s, the reader
   correctly fails a query instead of answering it from the old version.
+
+## The last runs
+
+All ran on 32 cores at a load average of 50 to 180.
+
+| Run | Passed | Failed | Reports |
+|---|---|---|---|
+| `thread`, all of `tests/extension`, at 75d00a1b | 1,870 | 1, the forked child's SIGINT | 4, all in `~WrappedScan` |
+| `thread`, 13 files, with that exclusion and that suppression | 242 | 0 | 0 |
+| `address`, all of `tests/extension`, at 6f5e86bb | 1,875 | 1 | 0 |
+
+The whole `thread` run has not been repeated with the last suppression.
+
+Under AddressSanitizer, `test_template_with_a_materialized_cte_outlives_its_connections[nested]` got right answers, but too few template hits within 60 s.
+It passed alone on the same build. A template is skipped after an execution that takes over 5 ms of CPU time and four times its planning, which the sanitizer
+and the load can cause. That cause is not confirmed.
