@@ -1,5 +1,6 @@
 """A statement depends only on the volumes that it uses, and a COMMIT on the one that it wrote."""
 
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -158,6 +159,12 @@ def test_blocked_commit_of_the_default_volume_delays_no_statement_on_another(sto
     commit.result()
 
 
+@pytest.mark.xfail(
+    "PAILFS_USE_STATIC_BUILD" in os.environ,
+    reason="in the static build, a missing name waits for every volume: docs/known-issues.md",
+    raises=TimeoutError,
+    strict=True,
+)
 def test_throttled_default_reader_delays_no_statement_on_another(
     store, attach, attach_other, writer
 ):
