@@ -176,6 +176,25 @@ def test_query_waits_while_the_provider_of_an_expired_secret_hangs(
 
 
 @pytest.mark.emulator_only
+def test_query_fails_if_the_provider_of_an_expired_secret_never_answers(
+    url, writer, connection, tokens, monkeypatch, tmp_path, cleanup
+):
+    [provider_token] = tokens.expiry_by_token
+    tokens.expiry_by_token["initial"] = tokens.expiry_by_token[provider_token]
+    (blocker_path := tmp_path / "blocker").touch()
+    cleanup.callback(blocker_path.unlink)
+    command = f"sh -c 'while [ -e {blocker_path} ]; do sleep 0.2; done'"
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = {command}\n")
+    with MockServer(tokens.handle_store_request) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        connection.execute(f"ATTACH 'pailfs:{url}?max_staleness=0' AS db")
+        del tokens.expiry_by_token["initial"]
+        with pytest.raises(duckdb.IOException, match="have expired"):
+            connection.execute("FROM db.items")
+        connection.close()
+
+
+@pytest.mark.emulator_only
 def test_attach_with_an_expired_secret_waits_for_a_slow_provider(
     url, writer, connection, tokens, monkeypatch, tmp_path
 ):
