@@ -36,3 +36,28 @@ The ranges of the bold figures do not overlap. These are the likely reasons, fro
 - **The promotion.** `promote` now [checks the replica for missing objects](bugs/damaged-replica-looks-healthy.md) before it exits, which opens a reader and lists the volume. The benchmark opens its writer only after that exit.
 - **The staleness of `tenants`.** A reader [builds a checkpoint's indexes before it serves that checkpoint](time-breakdown.md), so that requests need not. The figure also depends on the phase of polls and commits: the release had 355 to 818 ms in the page's runs.
 - **Idle CPU.** A third of the difference is in the DuckDB processes, which used none before. The cause is unknown, as is that of the 2% in opening the writers.
+
+## Faults and transfers, after the change of the connections' buffers
+
+A second comparison had `b4b3165c`, with the same method. Its first run was on a contended host, whose CPUs waited 368 s, and so was the release's, with 49 s.
+
+| | `c98c3b9c` | `b4b3165c` |
+|---|---|---|
+| Slowest cached lookup in an outage, s: resets | 2.1, 3.1, 2.9 | **3.3, 11.8, 11.6** |
+| Silence | 31, 29, 29 | 31, 29, 29 |
+| First fresh answer after it, s: resets; silence | 1.7, 2.6, 2.5; 2.8, 2.7, 2.0 | 3.1, 1.9, 2.4; 2.9, 2.5, 2.5 |
+| p99, ms: no disk cache; disk stalls of 10 s | 341, 330, 327; 369, 370, 317 | 361, 336, 348; 345, 354, 334 |
+| Undisturbed; 30% of 503s | 162, 163, 162; 314, 340, 333 | 173, 161, 161; 312, 347, 343 |
+| Store reads a second at 30% of 503s | 19.7, 18.7, 19.4 | **20.1, 19.9, 20.2** |
+| Under a request limit: cached p99, ms; reads over the limit | 11, 19, 9; 1.36, 1.36, 1.37 | 55, 12, 10; 1.33, 1.33, 1.37 |
+| `tenants`: requests a second for each core | 165, 148, 187 | 143, 258, 248 |
+| 7% cached, p99 of dashboards, ms | 156, 157, 156 | 159, 156, 154 |
+| A commit of one row with the commit window, KB | 10.2, 10.2, 10.2 | 10.2, 10.2, 10.1 |
+| Cold Q1 (`scan --scale 0.5`), s: reader; writer | 1.02, 1.01, 0.97; 1.23, 1.26, 1.23 | 1.20, 0.98, 0.98; **1.55, 1.28, 1.32** |
+| The daemon's peak RSS in it, MiB | 246, 246, 232 | 207, 210, 210 |
+| `load --scale 0.5`, s | 7.6, 8.5, 8.1 | 8.5, 7.1, 7.3 |
+
+**The lookup in an outage with resets.** The benchmark's lease lasts 9 s. A request gets a snapshot with less than that left only in an outage, which now takes [12 s of failed requests](outage-definition.md).
+One run each on a busy machine confirmed that the lease decides: the slowest lookup took 11.6 s with it, and 1.9 s with the default lease.
+
+The two other bold figures differ by about 4% without contention. Their cause is unknown. The alternatives were not measured again.

@@ -54,4 +54,4 @@ those with `outlasts` or `remembers` in their names.
 opened since its last open, unless a restore point shows that open. So can one whose volume has lost its manifest.
 
 **Limit:** a process that has over 16 unclosed writers of one volume forgets those that it replaced over 16 epochs ago, because each open renews
-a record for each. If such a replacement was in a copy, the process can still fence the original's writer. This follows from the code.
+a record for each. If such a replacement was in a copy, the process can still fence the original's writer. The expected failure is in `tests/known_issues/test_fencing.py`.
